@@ -38,6 +38,11 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-history</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-replay</artifactId>
       <scope>test</scope>
     </dependency>
@@ -65,20 +70,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <version>3.4.2</version>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -22,6 +22,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [One sequencer for commands](table-requests.md)
 - [Replaying dead letters exactly once](dead-letter-replay.md)
 - [The count of open dead letters included deleted ones](open-dead-letter-count.md)
+- [Staging a backlog during the commit](catch-up.md)
+- [A catalog or a bucket that throttles](throttling.md)
 
 ## Coordinators and recovery
 
@@ -39,6 +41,11 @@ Each entry records one design decision: the problem, the options with their figu
 - [Backlogs beside 0.1.0](backlogs.md)
 - [Transport and security](transport.md)
 - [Heartbeats only where they detect something](heartbeats.md)
+- [Applying a directory of job files](applying-a-directory.md)
+- [Remedies that fed their cause](feedback-loops.md)
+- [A thousand jobs or tables](many-jobs.md)
+- [The steps of a recovery](recovery-steps.md)
+- [Processes that are slow but alive](slow-processes.md)
 
 ## Writers and storage
 
@@ -55,6 +62,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [Hedging uploads](upload-hedging.md)
 - [Storage settings from the catalog](catalog-storage-settings.md)
 - [The state location](state-location.md)
+- [Hosted catalogs](hosted-catalogs.md)
+- [Logs in memory first](memory-first-log.md)
+- [Vended credentials](vended-credentials.md)
 
 ## Sources, records and times
 
@@ -70,6 +80,9 @@ Each entry records one design decision: the problem, the options with their figu
 - [The saved-through time](saved-through.md)
 - [Where a cutover from Flink takes its offsets](flink-cutover.md)
 - [Kafka's periodic requests are limited for each broker](kafka-requests-per-broker.md)
+- [Deduplication](deduplication.md)
+- [Filters and computed columns](expressions.md)
+- [A fetch client of our own](kafka-fetch-client.md)
 
 ## Maintenance
 
@@ -84,6 +97,10 @@ Each entry records one design decision: the problem, the options with their figu
 - [Final files, and what queries pay](final-files.md)
 - [Final files, column by column](columnar-compaction.md)
 - [Queries of a table under ingestion](query-planning.md)
+- [A commit log for streams and time travel](commit-log.md)
+- [Format version 3](format-version-3.md)
+- [The key-range pass](key-range-pass.md)
+- [A final task on four cores](parallel-compaction.md)
 
 ## Checks and measurements
 
@@ -102,6 +119,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [The simulator's waits outside its latency model](table-sim-excess.md)
 - [Resource faults, and a check of a thousand tables](test-bed-faults.md)
 - [The highest rate from Kafka](kafka-comparison.md)
+- [The runs behind the figures of 0.5.0](release-0.5.0-runs.md)
 - [One queue for all tests](test-queue.md)
 
 ## Causes of bugs
@@ -406,3 +424,23 @@ Each entry records one design decision: the problem, the options with their figu
 - [A writer never reconnected after a late pause](bug-late-pause-prevents-reconnection.md)
 - [The removal of a watermark lost unpublished dead letters](bug-removed-watermark-loses-dead-letters.md)
 - [A table's first submission was refused although its settings were applied](bug-timeout-refused-an-applied-request.md)
+- [A new slice waited for a round without a fault](bug-new-slice-waits-for-a-quiet-round.md)
+- [A state of the commit log counted as current while its successor was unknown](bug-commit-log-unknown-successor.md)
+- [A computed number was parsed as an ISO 8601 time](bug-computed-number-parsed-as-time.md)
+- [A restart replayed discarded records](bug-discarded-log-replayed.md)
+- [Records without an id were duplicates of each other](bug-empty-deduplication-key.md)
+- [A follower's offset range could count as the leader's](bug-follower-range-taken-for-leader.md)
+- [A burst on a full log disk stopped the healthy jobs of a process](bug-full-disk-stopped-healthy-logs.md)
+- [Concurrent compression could end a process with a free heap](bug-gc-locker-retries.md)
+- [The chart's new defaults broke `helm upgrade`](bug-helm-upgrade-needed-new-secrets.md)
+- [A null was saved as a column's default value](bug-null-becomes-default-value.md)
+- [A typed row with a null in a computed column was a dead letter](bug-null-in-computed-column.md)
+- [Timed fetches delayed partitions that a response had omitted](bug-paced-fetch-omits-partitions.md)
+- [An append that ran out of heap left part of its record in the log](bug-partial-log-entry.md)
+- [The uploads to a refused prefix took every permit](bug-refused-prefix-takes-every-permit.md)
+- [A retained state depended on the table's present settings](bug-retained-state-followed-the-table.md)
+- [An expression rounded a fee the wrong way](bug-rounded-quotient.md)
+- [Slow compactors made the manifest list grow with their thread count](bug-slow-final-tasks-lengthen-manifest-list.md)
+- [A spill continued after its client had released the data directory](bug-spill-after-close.md)
+- [Throttling exempted a process from exclusion without a limit](bug-throttling-exempts-a-process-without-limit.md)
+- [Two tests reserved one port](bug-port-reserved-twice.md)

@@ -1,5 +1,7 @@
 # The Kafka source
 
+These decisions were made for Kafka's consumer, which [a client of our own](kafka-fetch-client.md) has since replaced.
+
 ## Detecting a recreated topic before its records are saved
 
 A consumer with `assign` follows a recreated topic at its old position, and its API exposes no topic id. If the new topic

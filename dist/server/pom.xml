@@ -37,6 +37,10 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-history</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-replay</artifactId>
     </dependency>
     <dependency>
@@ -44,6 +48,18 @@
       <artifactId>epochsink-dist-writer</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
+    </dependency>
+    <!-- The client of Iceberg's Glue catalog. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>glue</artifactId>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <!-- Drivers for Iceberg's JDBC catalog. -->
     <dependency>

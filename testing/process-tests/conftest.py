@@ -32,9 +32,10 @@ def start_cluster():
 
     with contextlib.ExitStack() as clusters:
 
-        def start(**options):
+        def start(starts_services=True, **options):
             cluster = clusters.enter_context(contextlib.closing(Cluster()))
-            cluster.start_services(**options)
+            if starts_services:
+                cluster.start_services(**options)
             return cluster
 
         signal.signal(signal.SIGALRM, raise_timeout)

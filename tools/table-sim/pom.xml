@@ -54,7 +54,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <scope>test</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>

@@ -24,7 +24,14 @@
       <includes>
         <include>LICENSE</include>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+        <include>models/**</include>
+        <include>benchmarks/**/README.md</include>
+        <include>benchmarks/results/**</include>
+        <include>*/src/main/proto/**</include>
+        <include>testing/interop-tests/src/test/python/minimal_writer.py</include>
         <include>deploy/**</include>
         <include>scenarios/**</include>
         <include>examples/**</include>

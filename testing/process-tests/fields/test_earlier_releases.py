@@ -19,7 +19,7 @@ def start_earlier_cluster(start_cluster, patch, launcher):
     cluster = start_cluster(coordinator_count=0)
     cluster.define_node("c0")
     restart_cluster(cluster, launcher=launcher)
-    patch.setattr("harness.cluster.LAUNCHER", launcher)
+    patch.setattr(cluster, "launcher", launcher)
     return cluster
 
 

@@ -116,8 +116,9 @@ public final class KafkaBridge {
             byte[] key = decodeBytes(record.get("key"));
             byte[] value = decodeBytes(record.get("value"));
             for (int copy = 0; copy < request.path("copy_count").asInt(1); copy++) {
-                futures.add(producer.send(
-                        new ProducerRecord<>(partition.topic(), partition.partition(), key, value, headers)));
+                Long timestamp = request.has("timestamp_ms") ? request.get("timestamp_ms").asLong() : null;
+                futures.add(producer.send(new ProducerRecord<>(
+                        partition.topic(), partition.partition(), timestamp, key, value, headers)));
             }
         }
         producer.flush();

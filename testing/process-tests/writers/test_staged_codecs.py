@@ -53,7 +53,7 @@ def check_compaction(cluster, tmp_path, monkeypatch, codec):
 
 def create_writer(cluster, tmp_path, monkeypatch, **extra_columns):
     arguments = [f"--proto_path={PROTO_DIRECTORY}", f"--python_out={tmp_path}"]
-    subprocess.run(["protoc", *arguments, "epochsink/v1/job.proto", "epochsink/v1/session.proto"], check=True)
+    subprocess.run(["protoc", *arguments, *PROTO_DIRECTORY.glob("epochsink/v1/*.proto")], check=True)
     monkeypatch.syspath_prepend(tmp_path)
     cluster.submit_job(
         "a",

@@ -3,8 +3,12 @@
 from pyiceberg.types import StringType
 
 from harness.cluster import LAUNCHER, PREVIOUS_LAUNCHER
-from harness.conditions import check_precondition
+from harness.conditions import check_precondition, wait_for_precondition
 from harness.tables import add_column, commit_with_retries
+
+
+def has_log_files(cluster):
+    return all(any((cluster.directory / "w0" / "logs").rglob(pattern)) for pattern in ("fields.bin", "*.log"))
 
 
 def test_typed_rows_are_saved_once_across_restarts_with_any_file_of_field_names(cluster):
@@ -26,7 +30,11 @@ def test_typed_rows_are_saved_once_across_restarts_with_any_file_of_field_names(
         (PREVIOUS_LAUNCHER, lambda path: None),
         (LAUNCHER, lambda path: None),
     ):
+        # A log is written only while its records stay unsaved.
+        cluster.simulator.add_fault("commits", "COMMIT", "ERROR", 503)
+        wait_for_precondition(lambda: has_log_files(cluster), "a segment and a file of field names")
         cluster.kill_process("w0")
+        cluster.simulator.remove_fault("commits")
         paths = list((cluster.directory / "w0").rglob("fields.bin"))
         check_precondition(len(paths) == 1, f"one file of field names: {paths}")
         change_file(paths[0])

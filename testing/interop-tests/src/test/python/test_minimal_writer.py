@@ -14,7 +14,8 @@ def test_python_writer_commits_and_its_successor_resumes(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     proto_arguments = [f"--proto_path={REPOSITORY}/protocol/src/main/proto", f"--python_out={tmp_path}"]
-    subprocess.run(["protoc", *proto_arguments, "epochsink/v1/job.proto", "epochsink/v1/session.proto"], check=True)
+    proto_files = Path(REPOSITORY).glob("protocol/src/main/proto/epochsink/v1/*.proto")
+    subprocess.run(["protoc", *proto_arguments, *proto_files], check=True)
     monkeypatch.syspath_prepend(tmp_path)
     columns = {"slice": "long", "source_offset": "long"}
     cluster.start(cluster.write_job(columns, writers=1, source={"type": "application", "slices": SLICE_COUNT}))

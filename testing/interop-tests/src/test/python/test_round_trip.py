@@ -150,10 +150,10 @@ def test_refuses_an_unsupported_format_version_at_submit(cluster: Cluster) -> No
     cluster.load_catalog().create_table("analytics.old", schema, properties={"format-version": "1"})
 
     new_job = cluster.write_job(
-        {"id": "long"}, name="new", table="analytics.new", table_properties={"format-version": "3"}
+        {"id": "long"}, name="new", table="analytics.new", table_properties={"format-version": "4"}
     )
     valid_job = cluster.write_job({"id": "long"}, name="valid", table="analytics.valid")
-    with pytest.raises(LauncherError, match="format-version is 3"):
+    with pytest.raises(LauncherError, match="format-version is 4"):
         cluster.run_job_command("submit", valid_job, new_job)
     assert not cluster.load_catalog().table_exists("analytics.valid")
     assert not cluster.load_catalog().table_exists("analytics.new")

@@ -20,6 +20,8 @@ import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
+import io.epochsink.protocol.v1.ListProcessesRequest;
+import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.SourceTimeEdit;
@@ -144,18 +146,9 @@ public final class AdminClient implements AutoCloseable {
     public List<String> updateJob(JobFile file, boolean isDryRun) {
         String name = file.buildSpec(Instant.EPOCH).getName();
         JobSpec current = (isDryRun ? getJob(name) : getJobForChange(name)).getSpec();
-        JobSpec spec = file.buildSpec(
-                SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
-                        ? generator.startTime()
-                        : Instant.now());
+        JobSpec spec = buildUpdatedSpec(file, current);
         ReplaceSpec.Builder change =
                 ReplaceSpec.newBuilder().setExpected(current).setSpec(spec).setDryRun(isDryRun);
-        change.getSpecBuilder()
-                .getSourceBuilder()
-                .setPayloadDigest(SourceSpecs.computeUpdatedPayloadDigest(current.getSource(), spec.getSource()));
-        if (spec.getAutoscale() && current.getAutoscale()) {
-            change.getSpecBuilder().setWriterCount(Math.max(spec.getWriterCount(), current.getWriterCount()));
-        }
         AlterJob request = AlterJob.newBuilder()
                 .setJob(spec.getName())
                 .setReplaceSpec(change)
@@ -179,6 +172,17 @@ public final class AdminClient implements AutoCloseable {
                         !current.getField(field).equals(change.getSpec().getField(field)))
                 .map(FieldDescriptor::getName)
                 .toList();
+    }
+
+    /** Returns the spec that an update with {@code file} gives a job whose spec is {@code current}. */
+    static JobSpec buildUpdatedSpec(JobFile file, JobSpec current) {
+        JobSpec.Builder spec = file.buildSpec(getStartTime(current)).toBuilder();
+        spec.getSourceBuilder()
+                .setPayloadDigest(SourceSpecs.computeUpdatedPayloadDigest(current.getSource(), spec.getSource()));
+        if (spec.getAutoscale() && current.getAutoscale()) {
+            spec.setWriterCount(Math.max(spec.getWriterCount(), current.getWriterCount()));
+        }
+        return spec.build();
     }
 
     /** Returns what the job would find. Unless {@code isUpdate} is set, it throws where a submission would be refused. */
@@ -211,7 +215,7 @@ public final class AdminClient implements AutoCloseable {
         });
     }
 
-    private Optional<JobDetails> findJob(String job) {
+    Optional<JobDetails> findJob(String job) {
         try {
             return Optional.of(getJob(job));
         } catch (AdminException error) {
@@ -312,6 +316,21 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Returns nothing if the node that answers is of release 0.4.0. */
+    Optional<ProcessList> listProcesses(boolean includesPools) {
+        ListProcessesRequest request = ListProcessesRequest.newBuilder()
+                .setIncludesPools(includesPools)
+                .build();
+        try {
+            return Optional.of(call(stub -> stub.listProcesses(request)));
+        } catch (AdminException error) {
+            if (error.getCode() != Status.Code.UNIMPLEMENTED) {
+                throw error;
+            }
+            return Optional.empty();
+        }
+    }
+
     /** Moves a node's jobs and committers to other nodes and keeps new ones away, or ends that. */
     public void setDraining(String nodeId, boolean draining) {
         runCommand(
@@ -386,12 +405,16 @@ public final class AdminClient implements AutoCloseable {
 
     private JobSpec buildSubmittedSpec(JobFile file) {
         JobSpec spec = file.buildSpec(Instant.now());
-        for (JobDetails existing : listJobs()) {
-            if (existing.getSpec().getName().equals(spec.getName())
-                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
-                return file.buildSpec(generator.startTime());
-            }
-        }
-        return spec;
+        return SourceSpecs.parseOptions(spec.getSource()) instanceof GeneratorOptions
+                ? findJob(spec.getName())
+                        .map(existing -> file.buildSpec(getStartTime(existing.getSpec())))
+                        .orElse(spec)
+                : spec;
+    }
+
+    private static Instant getStartTime(JobSpec existing) {
+        return SourceSpecs.parseOptions(existing.getSource()) instanceof GeneratorOptions generator
+                ? generator.startTime()
+                : Instant.now();
     }
 }

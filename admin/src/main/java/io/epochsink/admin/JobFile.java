@@ -21,11 +21,8 @@ import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.TableDefinition;
 import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,6 +36,7 @@ import java.util.function.Function;
 /** Reads a job file, as docs/configuration.md describes it, into a {@link JobSpec} with every default resolved. */
 public final class JobFile {
     private static final List<String> KEYS = List.of(
+            JobDefaults.KEY,
             "name",
             "table",
             "columns",
@@ -51,6 +49,8 @@ public final class JobFile {
             "epoch_interval",
             "idle_epoch_interval",
             "source",
+            "filter",
+            "deduplicate",
             "on_bad_record",
             "on_unknown_field",
             "timestamp_unit",
@@ -66,12 +66,12 @@ public final class JobFile {
 
     private final YamlValue root;
     private final Map<String, YamlValue> entries;
-    private final Path baseDirectory;
+    private final JobDefaults defaults;
 
-    private JobFile(YamlValue root, Path baseDirectory) {
-        this.root = root;
+    private JobFile(YamlValue ownValues, Path baseDirectory) {
+        this.defaults = new JobDefaults(ownValues, baseDirectory);
+        this.root = defaults.getMergedValues();
         this.entries = root.asMapping();
-        this.baseDirectory = baseDirectory.toAbsolutePath();
     }
 
     /**
@@ -80,13 +80,7 @@ public final class JobFile {
      * @throws InvalidJobFileException if the file is unreadable or is not a YAML mapping
      */
     public static JobFile read(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            return new JobFile(YamlValue.read(file.toString(), input), file.resolveSibling(""));
-        } catch (NoSuchFileException error) {
-            throw new InvalidJobFileException(file + ": no such file");
-        } catch (IOException error) {
-            throw new InvalidJobFileException(file + ": cannot read the file: " + error);
-        }
+        return new JobFile(YamlValue.readFile(file), file.resolveSibling(""));
     }
 
     /** Reads the text of a job file, in which a relative path is relative to {@code baseDirectory}. */
@@ -140,6 +134,7 @@ public final class JobFile {
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
+        SelectionKeys.readKeys(entries, spec);
         find("repeats_input_of")
                 .map(YamlValue::asList)
                 .orElse(List.of())
@@ -153,6 +148,11 @@ public final class JobFile {
         });
         readTableDefinition(spec);
         return spec.build();
+    }
+
+    /** Returns the real paths of the files from which this one takes defaults. */
+    List<Path> listDefaultsFiles() {
+        return defaults.listFiles();
     }
 
     /** Checks the definition after each key, so that an error has the line of the key that caused it. */
@@ -218,14 +218,14 @@ public final class JobFile {
 
     /** Requires that {@link #buildSpec} has accepted the file. */
     List<DeclaredMapping> listMappings() {
-        return DeclaredMapping.parseMappings(getRequired("source").toJson());
+        return DeclaredMapping.parseMappings(SelectionKeys.removeComputedMappings(getRequired("source")));
     }
 
     private void readSource(JobSpec.Builder spec, Instant defaultStartTime) {
         YamlValue source = getRequired("source");
-        JsonNode section = source.toJson();
+        JsonNode section = SelectionKeys.removeComputedMappings(source);
         try {
-            spec.setSource(SourceSpecs.resolveSpec(section, baseDirectory, defaultStartTime));
+            spec.setSource(SourceSpecs.resolveSpec(section, defaults.getBaseDirectory(source), defaultStartTime));
         } catch (IllegalArgumentException error) {
             throw source.locateError(String.valueOf(error.getMessage()));
         }

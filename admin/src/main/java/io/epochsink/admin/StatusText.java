@@ -4,6 +4,7 @@ import static io.epochsink.admin.Formats.formatBytes;
 import static io.epochsink.admin.Formats.formatCount;
 import static io.epochsink.admin.Formats.formatMillis;
 
+import com.google.common.base.Joiner;
 import io.epochsink.protocol.EpochStep;
 import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterStatus;
@@ -11,6 +12,7 @@ import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.NodeStatus;
+import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RefusalSummary;
 import io.epochsink.protocol.v1.RoundSummary;
 import io.epochsink.protocol.v1.TableStatus;
@@ -20,6 +22,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Status for people. What blocks a job comes first. */
@@ -31,7 +34,7 @@ final class StatusText {
         if (!cluster.getHasQuorum()) {
             return "unknown";
         }
-        return node.getDraining() ? "draining" : node.getLive() ? "live" : "down";
+        return node.getDraining() ? "draining" : node.getIsSlow() ? "slow" : node.getLive() ? "live" : "down";
     }
 
     private static final int MAX_HISTORY_ROWS = 5;
@@ -89,9 +92,9 @@ final class StatusText {
         return table + CompletenessText.formatHeldSourceTimes(jobs);
     }
 
-    static String formatCluster(ClusterStatus cluster, List<JobDetails> jobs) {
+    static String formatCluster(ClusterStatus cluster, List<JobDetails> jobs, ProcessList processes) {
         TextTable table = new TextTable();
-        table.addRow("NODE", "STATE", "RAFT ROLE", "ADDRESS", "RAFT ADDRESS", "JOBS", "COMMITTERS");
+        table.addRow("NODE", "STATE", "RAFT ROLE", "ADDRESS", "RAFT ADDRESS", "JOBS", "COMMITTERS", "RELEASE");
         for (NodeStatus node : cluster.getNodesList()) {
             table.addRow(
                     node.getId(),
@@ -100,13 +103,20 @@ final class StatusText {
                     replaceEmpty(node.getAddress(), "-"),
                     replaceEmpty(node.getRaftAddress(), "-"),
                     node.getJobsCount(),
-                    node.getTablesCount());
+                    node.getTablesCount(),
+                    replaceEmpty(processes.getNodeReleasesOrDefault(node.getId(), ""), "-"));
         }
         if (!cluster.getHasQuorum()) {
             return "NO QUORUM on node %s: %s%n%n%s".formatted(cluster.getAnsweredBy(), cluster.getBlockedBy(), table);
         }
-        return "Cluster %s, as node %s sees it%n%n%s%n%n%s"
-                .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, formatJobs(jobs));
+        String writers = processes.getWriterProcessCountsCount() == 0
+                ? ""
+                : "Writer processes by release: %s%n%n"
+                        .formatted(Joiner.on(", ")
+                                .withKeyValueSeparator(": ")
+                                .join(new TreeMap<>(processes.getWriterProcessCountsMap())));
+        return "Cluster %s, as node %s sees it%n%n%s%n%n%s%s"
+                .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, writers, formatJobs(jobs));
     }
 
     private static String formatSteps(List<EpochTimeline> epochs) {
@@ -158,6 +168,12 @@ final class StatusText {
                                 job.getSavedEpoch(),
                                 formatCount(job.getSavedRowCount()),
                                 formatCount(job.getDeadLetterCount())));
+        if (job.hasFilteredCount()) {
+            table.addRow("Filtered records", formatCount(job.getFilteredCount()));
+        }
+        if (job.hasDuplicateCount()) {
+            table.addRow("Duplicates", formatCount(job.getDuplicateCount()));
+        }
         if (job.getDeadLetterCount() > 0) {
             table.addRow("Open dead letters", formatOpenDeadLetters(job));
         }

@@ -20,7 +20,19 @@ record CommandEntry(String name, String className, String summary) {
                     "compactor",
                     "io.epochsink.compaction.CompactorCommand",
                     "Compact small files on behalf of the coordinators"),
+            new CommandEntry(
+                    "history",
+                    "io.epochsink.history.HistoryCommand",
+                    "Serve the commit logs of tables as a read-only Iceberg catalog"),
+            new CommandEntry(
+                    "consumer",
+                    "io.epochsink.history.ConsumerCommand",
+                    "Create, list, update or delete the views that streams read"),
             new CommandEntry("table-sim", "io.epochsink.tablesim.TableSimCommand", "Run the simulated table service"),
+            new CommandEntry(
+                    "apply",
+                    "io.epochsink.admin.ApplyCommand",
+                    "Make the cluster's jobs match a directory of job files"),
             new CommandEntry(
                     "job replay-dead-letters",
                     "io.epochsink.replay.ReplayCommand",
@@ -38,9 +50,17 @@ record CommandEntry(String name, String className, String summary) {
                     "io.epochsink.admin.ClusterStatusCommand",
                     "Show the nodes and jobs of a cluster"),
             new CommandEntry(
+                    "pool status", "io.epochsink.admin.PoolStatusCommand", "Show the placement and load of pools"),
+            new CommandEntry(
                     "table status",
                     "io.epochsink.admin.TableStatusCommand",
                     "Show a table's files, compaction backlog and maintenance"),
+            new CommandEntry(
+                    "table periods",
+                    "io.epochsink.history.PeriodsCommand",
+                    "List the complete hours of a table, with their snapshots"),
+            new CommandEntry(
+                    "table retain", "io.epochsink.history.RetainCommand", "Keep the state of a billed hour readable"),
             new CommandEntry(
                     "table accept-snapshot",
                     "io.epochsink.admin.AcceptSnapshotCommand",

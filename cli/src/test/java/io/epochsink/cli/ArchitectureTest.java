@@ -50,15 +50,18 @@ class ArchitectureTest {
             coordinator.server  | coordinator table compaction storage monitoring sources.options
             writer              | storage parquet
             writer.record       | storage parquet
-            writer.staging      | writer.record storage parquet
+            writer.deduplication | writer.record
+            writer.expression   | writer.record storage
+            writer.staging      | writer.expression writer.deduplication writer.record storage parquet
             writer.log          | writer.record writer.staging
-            writer.session      | writer.log writer.staging writer.record
+            writer.session      | writer.log writer.staging writer.deduplication writer.record
             writer.transport    | writer.session
             sources             | writer storage monitoring
             sources.options     | ''
             sources.schema      | sources.options writer.record
             sources.binding     | sources.options sources.schema writer.record storage
             admin               | monitoring sources.options sources.events sources.binding sources.schema storage table.api table.definition
+            history             | monitoring storage table
             replay              | admin sources writer table storage parquet
             cli                 | monitoring
             tablesim            | ''

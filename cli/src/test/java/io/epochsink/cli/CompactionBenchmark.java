@@ -102,8 +102,8 @@ public final class CompactionBenchmark {
         return result.getLiveFilesList();
     }
 
-    private static RewriteTask stageFiles(
-            ObjectStorage storage, String shape, int rowCount, int rowsPerFile, String root) throws IOException {
+    static RewriteTask stageFiles(ObjectStorage storage, String shape, int rowCount, int rowsPerFile, String root)
+            throws IOException {
         Schema schema = new Schema(Streams.mapWithIndex(
                         createRow(shape, 0, rowsPerFile).stream(),
                         (value, index) -> optional(
@@ -154,7 +154,7 @@ public final class CompactionBenchmark {
                 .build();
     }
 
-    private static ManifestInfo markCommitted(ManifestInfo manifest) {
+    static ManifestInfo markCommitted(ManifestInfo manifest) {
         return manifest.toBuilder().setSnapshotId(1).setSequenceNumber(1).build();
     }
 
@@ -183,7 +183,7 @@ public final class CompactionBenchmark {
     }
 
     /** The first value is the key. An empty string stands for null. */
-    private static List<Object> createRow(String shape, int rowIndex, int rowsPerFile) {
+    static List<Object> createRow(String shape, int rowIndex, int rowsPerFile) {
         if (!shape.equals("generator")) {
             return createParcel(rowIndex, shape.equals("wide") ? 100 : 20);
         }

@@ -54,7 +54,8 @@ class CompactionWorkerTest {
         ManualExecutor workerExecutor = new ManualExecutor(5);
         try (Node seed = new Node();
                 Node discovered = new Node();
-                CompactionWorker worker = CompactionWorker.start(List.of(seed.address), SECURITY, workerExecutor)) {
+                CompactionWorker worker =
+                        CompactionWorker.start(List.of(seed.address), SECURITY, workerExecutor, address -> {})) {
             while (discovered.executor.getCapacity() != 5) {
                 Thread.sleep(10);
             }

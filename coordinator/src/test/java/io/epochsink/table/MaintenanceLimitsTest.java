@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.epochsink.compaction.rewrite.LocalRewriteExecutor;
 import io.epochsink.compaction.rewrite.ManifestRewriter;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -21,12 +20,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tables of a process share the threads and the memory of compaction. */
 @Tag("time-limit")
 class MaintenanceLimitsTest extends CompactedTableTest {
-    @Test
-    void hungReadsThatHoldAllMemoryDelayNoOtherTable() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void hungReadsThatHoldAllMemoryDelayNoOtherTable(int hungTableCount) {
         RewriteTask task = planTask();
         AtomicBoolean isHung = new AtomicBoolean(true);
         CountDownLatch release = new CountDownLatch(1);
@@ -47,13 +49,21 @@ class MaintenanceLimitsTest extends CompactedTableTest {
         });
         ExecutorService threads = Executors.newCachedThreadPool();
         try (ManifestRewriter rewriter = new ManifestRewriter(storage, 96 << 20)) {
-            for (int index = 0; index < 40; index++) {
-                var unused = threads.submit(() -> rewriter.rewrite(
-                        task.toBuilder().setTable("analytics.hung").build()));
+            for (int tableNumber = 1; tableNumber <= hungTableCount; tableNumber++) {
+                RewriteTask hung = task.toBuilder()
+                        .setTable("analytics.hung" + tableNumber)
+                        .build();
+                int taskCount = 40 * tableNumber;
+                int earlierReadCount = hungReadCount.get();
+                for (int index = 0; index < 40; index++) {
+                    var unused = threads.submit(() -> rewriter.rewrite(hung));
+                }
+                TableFixture.waitUntil(
+                        "a task waits for memory",
+                        () -> startedCount.get() == taskCount
+                                && hungReadCount.get() > earlierReadCount
+                                && isWaitingForMemory());
             }
-            TableFixture.waitUntil(
-                    "a task waits for memory",
-                    () -> startedCount.get() == 40 && hungReadCount.get() > 0 && isWaitingForMemory());
             isHung.set(false);
 
             assertThat(threads.submit(() -> rewriter.rewrite(task))).succeedsWithin(TableFixture.TIMEOUT);
@@ -97,12 +107,9 @@ class MaintenanceLimitsTest extends CompactedTableTest {
             hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
             CompletableFuture<RewriteResult> result = executor.execute(task);
 
-            KnownIssue.expectFailure("Storage hangs for two tables", () -> {
-                assertThat(result).succeedsWithin(Duration.ofSeconds(5));
-                assertThat(firstResult).isNotDone();
-                assertThat(secondResult).isNotDone();
-            });
-            assertThat(result).isNotCompletedExceptionally();
+            assertThat(result).succeedsWithin(Duration.ofSeconds(5));
+            assertThat(firstResult).isNotDone();
+            assertThat(secondResult).isNotDone();
         }
     }
 

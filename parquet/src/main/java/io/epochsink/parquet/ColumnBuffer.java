@@ -3,22 +3,12 @@ package io.epochsink.parquet;
 import io.epochsink.storage.ByteSink;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
-import org.apache.iceberg.types.Types.DecimalType;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The levels and plain-encoded values of one column of a {@link ColumnBatch}. It has one definition level per entry
- * even if the column is required, and one byte per boolean. The caller selects the method for the column's type.
- */
-public final class ColumnBuffer {
+/** One column of a {@link ColumnBatch}. The caller selects the method for the column's type. */
+public final class ColumnBuffer extends ColumnEntries {
     final LeafColumn column;
-    final boolean isRepeated;
-    final ByteSink repetitionLevels = new ByteSink(0);
-    final ByteSink definitionLevels = new ByteSink(16);
-    final ByteSink values = new ByteSink(0);
 
-    private final int maxDefinitionLevel;
     /** Of the length before each value of a variable width. */
     private final int prefixBytes;
 
@@ -26,9 +16,8 @@ public final class ColumnBuffer {
     private int rowFirstByte;
 
     ColumnBuffer(LeafColumn column) {
+        super(Shape.ofColumn(column));
         this.column = column;
-        isRepeated = column.maxRepetitionLevel() > 0;
-        maxDefinitionLevel = column.maxDefinitionLevel();
         prefixBytes = column.valueWidth() == 0 ? Integer.BYTES : 0;
     }
 
@@ -82,10 +71,6 @@ public final class ColumnBuffer {
         System.arraycopy(bytes, offset, values.getArray(), start + prefixBytes, length);
     }
 
-    public int getEntryCount() {
-        return definitionLevels.getSize();
-    }
-
     public int getValueBytes() {
         return values.getSize();
     }
@@ -108,22 +93,7 @@ public final class ColumnBuffer {
 
     /** Returns the value at a byte offset as a Boolean, Integer, Long, Float, Double, BigDecimal or byte array. */
     public Object getValueAt(int offset) {
-        int start = column.valueWidth() == 0 ? offset + Integer.BYTES : offset;
-        Object value = switch (column.physicalType()) {
-            case BOOLEAN -> values.getArray()[offset] != 0;
-            case INT32 -> values.getInt(offset);
-            case INT64 -> values.getLong(offset);
-            case FLOAT -> Float.intBitsToFloat(values.getInt(offset));
-            case DOUBLE -> Double.longBitsToDouble(values.getLong(offset));
-            case BYTE_ARRAY -> Arrays.copyOfRange(values.getArray(), start, start + values.getInt(offset));
-            case FIXED, SIGNED_FIXED -> Arrays.copyOfRange(values.getArray(), start, start + column.valueWidth());
-        };
-        if (!(column.icebergType() instanceof DecimalType type)) {
-            return value;
-        }
-        return value instanceof byte[] bytes
-                ? new BigDecimal(new BigInteger(bytes), type.scale())
-                : BigDecimal.valueOf(((Number) value).longValue(), type.scale());
+        return readValue(column, offset);
     }
 
     /** Returns the entry after {@code rowCount} rows that start at {@code firstEntry}. */
@@ -147,11 +117,10 @@ public final class ColumnBuffer {
             return values.getSize();
         }
         byte[] levels = definitionLevels.getArray();
-        int width = column.valueWidth();
         int offset = firstByte;
         for (int entry = firstEntry; entry < endEntry; entry++) {
-            if (levels[entry] == (byte) maxDefinitionLevel) {
-                offset += width == 0 ? Integer.BYTES + values.getInt(offset) : width;
+            if (levels[entry] == maxDefinitionLevel) {
+                offset = getValueEnd(offset);
             }
         }
         return offset;
@@ -169,9 +138,7 @@ public final class ColumnBuffer {
     }
 
     void rollBackRow() {
-        repetitionLevels.truncate(isRepeated ? rowFirstEntry : 0);
-        definitionLevels.truncate(rowFirstEntry);
-        values.truncate(rowFirstByte);
+        truncateEntries(rowFirstEntry, rowFirstByte);
     }
 
     void clearRows() {

@@ -26,8 +26,6 @@ final class ColumnWriter {
 
     private final LeafColumn column;
     private final PhysicalType physicalType;
-    private final int maxDefinitionLevel;
-    private final boolean isRepeated;
     private final PageCodec codec;
     private final ValueStatistics fileStatistics;
     private long fileBytes;
@@ -38,10 +36,7 @@ final class ColumnWriter {
     private long chunkBytes;
     private long chunkUncompressedBytes;
 
-    // The open page. It has one definition level per entry even if the column is required, and one byte per boolean.
-    private ByteSink repetitionLevels = new ByteSink(0);
-    private ByteSink definitionLevels = new ByteSink(0);
-    private ByteSink values = new ByteSink(0);
+    private ColumnEntries openPage;
 
     /** Scratch space that the columns of one file share. */
     record PageBuffers(ByteSink uncompressed, ByteSink compressed) {}
@@ -51,8 +46,7 @@ final class ColumnWriter {
         this.codec = codec;
         chunkCodec = codec;
         physicalType = column.physicalType();
-        maxDefinitionLevel = column.maxDefinitionLevel();
-        isRepeated = column.maxRepetitionLevel() > 0;
+        openPage = new ColumnEntries(ColumnEntries.Shape.ofColumn(column));
         fileStatistics = new ValueStatistics(column);
         chunkStatistics = new ValueStatistics(column);
     }
@@ -60,32 +54,16 @@ final class ColumnWriter {
     /** Appends the entries of an uncompressed page that this class wrote for an equal column. */
     void appendPage(byte[] page, int entryCount) {
         ByteBuffer source = PhysicalType.wrapBytes(page);
-        if (isRepeated) {
-            LevelCodec.decodeLevels(source, entryCount, column.maxRepetitionLevel(), repetitionLevels);
-        }
-        int firstEntry = definitionLevels.getSize();
-        if (maxDefinitionLevel > 0) {
-            LevelCodec.decodeLevels(source, entryCount, maxDefinitionLevel, definitionLevels);
-        } else {
-            definitionLevels.writeRepeated(0, entryCount);
-        }
-        if (physicalType == PhysicalType.BOOLEAN) {
-            int presentCount = 0;
-            for (int index = firstEntry; index < definitionLevels.getSize(); index++) {
-                presentCount += definitionLevels.getArray()[index] == (byte) maxDefinitionLevel ? 1 : 0;
-            }
-            LevelCodec.unpackBits(source, presentCount, 1, values);
-        } else {
-            values.write(page, source.position(), source.remaining());
-        }
+        openPage.decodeLevels(source, entryCount);
+        openPage.decodePlainValues(source, entryCount);
     }
 
     void appendBlock(RowBlock block, int columnIndex) {
-        block.copyColumnTo(columnIndex, isRepeated, repetitionLevels, definitionLevels, values);
+        block.copyColumnTo(columnIndex, openPage);
     }
 
     boolean isPageFull(ParquetLayout layout) {
-        return layout.isPageFull(definitionLevels.getSize(), values.getSize());
+        return layout.isPageFull(openPage.getEntryCount(), openPage.values.getSize());
     }
 
     /** Returns the compressed size of the pages that the open chunk has. */
@@ -95,12 +73,14 @@ final class ColumnWriter {
 
     /** Compresses the open page. It must be called between rows. */
     void flushPage(PageBuffers buffers, boolean endsChunk) throws IOException {
-        int entryCount = definitionLevels.getSize();
+        int entryCount = openPage.getEntryCount();
         if (entryCount == 0) {
             return;
         }
         ByteSink page = buffers.uncompressed();
-        encodePage(entryCount, page);
+        page.truncate(0);
+        openPage.encodeLevels(page);
+        openPage.encodePlainValues(page);
         ByteSink compressed = buffers.compressed();
         if (endsChunk && chunkPages.isEmpty()) {
             chunkCodec = codec.selectChunkCodec(page.getSize());
@@ -118,45 +98,18 @@ final class ColumnWriter {
         chunkPages.add(page.toByteArray());
         chunkBytes += page.getSize();
 
-        chunkStatistics.addPage(entryCount, values.getArray(), values.getSize());
-        repetitionLevels.truncate(0);
-        definitionLevels.truncate(0);
-        values.truncate(0);
-    }
-
-    private void encodePage(int entryCount, ByteSink page) {
-        page.truncate(0);
-        if (isRepeated) {
-            LevelCodec.encodeLevels(repetitionLevels.getArray(), entryCount, column.maxRepetitionLevel(), page);
-        }
-        if (maxDefinitionLevel > 0) {
-            LevelCodec.encodeLevels(definitionLevels.getArray(), entryCount, maxDefinitionLevel, page);
-        }
-        if (physicalType == PhysicalType.BOOLEAN) {
-            LevelCodec.packBits(values.getArray(), 0, values.getSize(), 1, page);
-        } else {
-            page.write(values.getArray(), 0, values.getSize());
-        }
+        chunkStatistics.addPage(openPage);
+        openPage.truncateEntries(0, 0);
     }
 
     /** Frees the buffers of an empty page. */
     void releaseBuffers() {
-        repetitionLevels = new ByteSink(0);
-        definitionLevels = new ByteSink(0);
-        values = new ByteSink(0);
+        openPage = new ColumnEntries(openPage.shape);
     }
 
     /** Exchanges the buffers of two empty pages, so that columns that are written in turn share one set. */
     void swapBuffers(ColumnWriter other) {
-        ByteSink ownRepetitionLevels = repetitionLevels;
-        ByteSink ownDefinitionLevels = definitionLevels;
-        ByteSink ownValues = values;
-        repetitionLevels = other.repetitionLevels;
-        definitionLevels = other.definitionLevels;
-        values = other.values;
-        other.repetitionLevels = ownRepetitionLevels;
-        other.definitionLevels = ownDefinitionLevels;
-        other.values = ownValues;
+        openPage.swapBuffers(other.openPage);
     }
 
     /** Returns a copy of the flushed pages of the open chunk. */

@@ -1,11 +1,19 @@
 package io.epochsink.parquet;
 
 import io.epochsink.storage.ByteSink;
+import io.epochsink.storage.LittleEndian;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Parquet's hybrid of run-length encoding and bit packing, for values that are buffered as one byte each. */
 public final class LevelCodec {
     private static final int GROUP_SIZE = 8;
+
+    private static final long LOW_BITS = 0x0101010101010101L;
+    /** A product with it has the lowest bit of each byte of the other factor in its highest byte. */
+    private static final long BIT_GATHERING_FACTOR = 0x0102040810204080L;
+    /** Byte {@code n} has bit {@code n}. */
+    private static final long DIAGONAL_BITS = 0x8040201008040201L;
 
     private LevelCodec() {}
 
@@ -23,7 +31,7 @@ public final class LevelCodec {
                 int start = index;
                 do {
                     index += GROUP_SIZE;
-                } while (index < count && countRun(levels, index, Math.min(count, index + GROUP_SIZE)) < GROUP_SIZE);
+                } while (index < count && !startsRun(levels, index, count));
                 target.writeVarint((long) ((index - start) / GROUP_SIZE) << 1 | 1);
                 packBits(levels, start, Math.min(index, count), getBitWidth(maxLevel), target);
             }
@@ -52,7 +60,12 @@ public final class LevelCodec {
 
     /** Packs from the least significant bit, and pads the last group of eight values with zeros. */
     public static void packBits(byte[] values, int start, int end, int bitWidth, ByteSink target) {
-        for (int groupStart = start; groupStart < end; groupStart += GROUP_SIZE) {
+        int groupStart = start;
+        for (; bitWidth == 1 && groupStart <= end - GROUP_SIZE; groupStart += GROUP_SIZE) {
+            target.write((int)
+                    ((LittleEndian.getLong(values, groupStart) * BIT_GATHERING_FACTOR) >>> (Long.SIZE - Byte.SIZE)));
+        }
+        for (; groupStart < end; groupStart += GROUP_SIZE) {
             long group = 0;
             for (int index = Math.min(end, groupStart + GROUP_SIZE) - 1; index >= groupStart; index--) {
                 group = group << bitWidth | (values[index] & 0xFF);
@@ -64,7 +77,13 @@ public final class LevelCodec {
     }
 
     public static void unpackBits(ByteBuffer source, int count, int bitWidth, ByteSink target) {
-        for (int remaining = count; remaining > 0; remaining -= GROUP_SIZE) {
+        int remaining = count;
+        for (; bitWidth == 1 && remaining >= GROUP_SIZE; remaining -= GROUP_SIZE) {
+            long spreadBits = ((source.get() & 0xFFL) * LOW_BITS) & DIAGONAL_BITS;
+            // Adding 127 sets the high bit of each byte that is not zero.
+            target.writeLong(((spreadBits + Byte.MAX_VALUE * LOW_BITS) >>> (Byte.SIZE - 1)) & LOW_BITS);
+        }
+        for (; remaining > 0; remaining -= GROUP_SIZE) {
             long group = 0;
             for (int byteIndex = 0; byteIndex < bitWidth; byteIndex++) {
                 group |= (source.get() & 0xFFL) << (Byte.SIZE * byteIndex);
@@ -76,11 +95,12 @@ public final class LevelCodec {
     }
 
     private static int countRun(byte[] levels, int start, int end) {
-        int index = start + 1;
-        while (index < end && levels[index] == levels[start]) {
-            index++;
-        }
-        return index - start;
+        int mismatchIndex = Arrays.mismatch(levels, start, end - 1, levels, start + 1, end);
+        return mismatchIndex < 0 ? end - start : mismatchIndex + 1;
+    }
+
+    private static boolean startsRun(byte[] levels, int start, int end) {
+        return start <= end - GROUP_SIZE && LittleEndian.getLong(levels, start) == (levels[start] & 0xFFL) * LOW_BITS;
     }
 
     private static int getBitWidth(int maxLevel) {

@@ -13,9 +13,12 @@ import io.airlift.compress.snappy.SnappyCompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.epochsink.storage.ByteSink;
 import java.io.ByteArrayInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.lang.ref.Cleaner;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Locale;
@@ -40,9 +43,11 @@ public record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLe
     private static final int DEFAULT_MIN_CHUNK_BYTES = 4 << 10;
 
     private static final PageCodec UNCOMPRESSED = new PageCodec(CompressionCodec.UNCOMPRESSED, 0, 0, 0);
-    private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR = ThreadLocal.withInitial(ZstdCompressCtx::new);
+    private static final Cleaner CLEANER = Cleaner.create();
+    private static final ThreadLocal<ZstdCompressCtx> ZSTD_COMPRESSOR =
+            ThreadLocal.withInitial(() -> closeAfterThread(new ZstdCompressCtx()));
     private static final ThreadLocal<ZstdDecompressCtx> ZSTD_DECOMPRESSOR =
-            ThreadLocal.withInitial(ZstdDecompressCtx::new);
+            ThreadLocal.withInitial(() -> closeAfterThread(new ZstdDecompressCtx()));
     private static final ThreadLocal<SnappyCompressor> SNAPPY_COMPRESSOR =
             ThreadLocal.withInitial(() -> new SnappyCompressor());
 
@@ -130,6 +135,18 @@ public record PageCodec(CompressionCodec thriftCodec, int level, int smallPageLe
             throw new IOException("A page has " + actualLength + " bytes, but its header says " + expectedLength);
         }
         return page;
+    }
+
+    /** A context has native memory and no finalizer, and the threads of a pool end when they are idle. */
+    private static <T extends Closeable> T closeAfterThread(T context) {
+        CLEANER.register(Thread.currentThread(), () -> {
+            try {
+                context.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        return context;
     }
 
     /**

@@ -13,6 +13,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
@@ -35,9 +38,12 @@ public final class ParquetFileWriter {
 
     private static final long MIN_APPENDED_PAGE_BYTES = 16 << 10;
 
-    /** New buffers would allocate twice the size of a small file. */
-    private static final ThreadLocal<ColumnWriter.PageBuffers> PAGE_BUFFERS =
-            ThreadLocal.withInitial(() -> new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0)));
+    /**
+     * New buffers would allocate twice the size of a small file. They are shared, because a pool can have far more threads
+     * than encode at once; see journal/many-jobs.md.
+     */
+    private static final Queue<ColumnWriter.PageBuffers> FREE_PAGE_BUFFERS =
+            new ArrayBlockingQueue<>(Runtime.getRuntime().availableProcessors());
 
     private static final int MAX_RETAINED_PAGE_BYTES = 2 << 20;
 
@@ -214,14 +220,15 @@ public final class ParquetFileWriter {
 
     private void flushPage(ColumnWriter column, boolean endsChunk) {
         long previousBytes = column.getChunkBytes();
-        ColumnWriter.PageBuffers buffers = PAGE_BUFFERS.get();
+        ColumnWriter.PageBuffers buffers = Objects.requireNonNullElseGet(
+                FREE_PAGE_BUFFERS.poll(), () -> new ColumnWriter.PageBuffers(new ByteSink(0), new ByteSink(0)));
         try {
             column.flushPage(buffers, endsChunk);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot encode a Parquet page", e);
         } finally {
-            if (buffers.uncompressed().getArray().length > MAX_RETAINED_PAGE_BYTES) {
-                PAGE_BUFFERS.remove();
+            if (buffers.uncompressed().getArray().length <= MAX_RETAINED_PAGE_BYTES) {
+                FREE_PAGE_BUFFERS.offer(buffers);
             }
         }
         rowGroupBytes += column.getChunkBytes() - previousBytes;

@@ -1,6 +1,7 @@
 package io.epochsink.parquet;
 
 import io.epochsink.protocol.v1.StagedFile;
+import io.epochsink.storage.ElasticThreadPool;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.storage.ThreadPools;
@@ -11,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ExecutorService;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.Schema;
@@ -22,12 +22,13 @@ import org.apache.iceberg.SchemaParser;
  * pages, concatenates their values, and computes the statistics again. It is thread-safe.
  */
 public final class ParquetMerger implements AutoCloseable {
-    private static final int MAX_CONCURRENT_READS = 512;
+    private static final int SHARED_READ_THREAD_COUNT = 256;
 
     /** Files are merged in order, so the window must cover the slowest GET in it; see journal/compaction-data-plane.md. */
     private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(384, 16 << 20);
 
-    private final ExecutorService readThreads = ThreadPools.createElasticPool("merge-read", MAX_CONCURRENT_READS);
+    private final ElasticThreadPool readThreads =
+            ThreadPools.createFairPool("merge-read", SHARED_READ_THREAD_COUNT, 3 * SHARED_READ_THREAD_COUNT);
 
     /** The merge fails unless the file has this size and row count. */
     public record Input(String location, long sizeBytes, long rowCount) {}
@@ -52,20 +53,30 @@ public final class ParquetMerger implements AutoCloseable {
             Schema currentSchema,
             Map<String, String> tableProperties,
             Supplier<String> outputLocations) {
-        return mergeFiles(storage, inputs, currentSchema, tableProperties, outputLocations, byteCount -> {});
+        return mergeFiles(storage, inputs, currentSchema, tableProperties, outputLocations, "", byteCount -> {});
     }
 
-    /** {@code onDecodedBytes} receives the uncompressed size of each row group before it is read, and may throw to end the merge. */
+    /**
+     * As the method above, for one of several tables.
+     *
+     * @param table identifies the owner of a fair share of the read threads
+     * @param onDecodedBytes receives the uncompressed size of each row group before it is read, and may throw to end the merge
+     */
     public List<MergedFile> mergeFiles(
             ObjectStorage storage,
             List<Input> inputs,
             Schema currentSchema,
             Map<String, String> tableProperties,
             Supplier<String> outputLocations,
+            String table,
             LongConsumer onDecodedBytes) {
         Map<String, MergeOutput> outputsBySchema = new LinkedHashMap<>();
-        Prefetcher<Input, ParquetInput> prefetcher =
-                new Prefetcher<>(inputs, Input::sizeBytes, input -> openFile(storage, input), READ_WINDOW, readThreads);
+        Prefetcher<Input, ParquetInput> prefetcher = new Prefetcher<>(
+                inputs,
+                Input::sizeBytes,
+                input -> openFile(storage, input),
+                READ_WINDOW,
+                readThreads.getExecutor(table));
         try {
             for (Input input : inputs) {
                 ParquetInput file = prefetcher.takeNext();

@@ -115,18 +115,13 @@ public final class RowBlock {
     }
 
     /** Appends one column's entries to the buffers of a page. */
-    void copyColumnTo(
-            int columnIndex,
-            boolean isRepeated,
-            ByteSink repetitionLevels,
-            ByteSink definitionLevels,
-            ByteSink values) {
+    void copyColumnTo(int columnIndex, ColumnEntries page) {
         int start = getStartOffset(columnIndex);
         int levelBytes = getLevelBytes(columnIndex);
-        int repetitionBytes = isRepeated ? levelBytes / 2 : 0;
-        repetitionLevels.write(content, start, repetitionBytes);
-        definitionLevels.write(content, start + repetitionBytes, levelBytes - repetitionBytes);
-        values.write(content, start + levelBytes, endOffsets[2 * columnIndex + 1] - start - levelBytes);
+        int repetitionBytes = page.isRepeated ? levelBytes / 2 : 0;
+        page.repetitionLevels.write(content, start, repetitionBytes);
+        page.definitionLevels.write(content, start + repetitionBytes, levelBytes - repetitionBytes);
+        page.values.write(content, start + levelBytes, endOffsets[2 * columnIndex + 1] - start - levelBytes);
     }
 
     private NestedLevels getLevels(List<LeafColumn> columns, int columnIndex) {

@@ -40,8 +40,12 @@ public final class ValueStatistics {
         return maximum;
     }
 
+    public void addPage(ColumnEntries page) {
+        addPage(page.getEntryCount(), page.values.getArray(), page.values.getSize());
+    }
+
     /** Adds a page of {@code levelCount} entries whose non-null values are the first {@code length} bytes. */
-    public void addPage(int levelCount, byte[] values, int length) {
+    void addPage(int levelCount, byte[] values, int length) {
         int presentCount = switch (column.physicalType()) {
             case INT32, INT64, FLOAT, DOUBLE -> scanNumbers(values, length);
             case BOOLEAN, BYTE_ARRAY, FIXED, SIGNED_FIXED -> scanByteStrings(values, length);
@@ -128,8 +132,8 @@ public final class ValueStatistics {
         while (end < length) {
             int start = width == 0 ? end + Integer.BYTES : end;
             end = start + (width == 0 ? LittleEndian.getInt(values, end) : width);
-            long firstWord = readPaddedWord(values, start, end) ^ firstWordMask;
-            long secondWord = readPaddedWord(values, start + Long.BYTES, end) ^ Long.MIN_VALUE;
+            long firstWord = LittleEndian.getPaddedBigEndianLong(values, start, end) ^ firstWordMask;
+            long secondWord = LittleEndian.getPaddedBigEndianLong(values, start + Long.BYTES, end) ^ Long.MIN_VALUE;
             // Increasing values, such as ids and times, need only the first comparison.
             int order = count == 0 ? 1 : highest.compareValue(values, start, end, firstWord, secondWord);
             if (order > 0) {
@@ -146,18 +150,6 @@ public final class ValueStatistics {
                     Arrays.copyOfRange(values, highest.start, highest.end));
         }
         return count;
-    }
-
-    /** Returns the eight bytes from {@code start} in big-endian order, with zeros for those from {@code end}. */
-    private static long readPaddedWord(byte[] values, int start, int end) {
-        int length = Math.min(end - start, Long.BYTES);
-        if (length <= 0) {
-            return 0;
-        }
-        long word = start <= values.length - Long.BYTES
-                ? LittleEndian.getLong(values, start)
-                : LittleEndian.getLong(Arrays.copyOfRange(values, start, start + Long.BYTES), 0);
-        return Long.reverseBytes(word) & (-1L << (Long.SIZE - Byte.SIZE * length));
     }
 
     private void extendBounds(byte[] lowest, byte[] highest) {

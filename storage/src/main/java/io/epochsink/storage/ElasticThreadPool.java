@@ -7,6 +7,8 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.AbstractExecutorService;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -27,11 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class ElasticThreadPool extends AbstractExecutorService {
     private static final class OwnerQueue {
         final Object owner;
+        final long creationNumber;
         final Deque<Runnable> waitingTasks = new ArrayDeque<>();
         int runningCount;
         long lastStartNumber;
 
-        OwnerQueue(Object owner, long lastStartNumber) {
+        OwnerQueue(Object owner, long lastStartNumber, long creationNumber) {
+            this.creationNumber = creationNumber;
             this.lastStartNumber = lastStartNumber;
             this.owner = owner;
         }
@@ -45,7 +49,8 @@ public final class ElasticThreadPool extends AbstractExecutorService {
 
     private static final Comparator<OwnerQueue> START_ORDER = Comparator.<OwnerQueue>comparingInt(
                     queue -> queue.runningCount)
-            .thenComparingLong(queue -> queue.lastStartNumber);
+            .thenComparingLong(queue -> queue.lastStartNumber)
+            .thenComparingLong(queue -> queue.creationNumber);
 
     /** An owner takes at most this part of the free reserve, so that about 60 blocked owners still leave some. */
     private static final int RESERVE_DIVISOR = 16;
@@ -54,6 +59,11 @@ public final class ElasticThreadPool extends AbstractExecutorService {
     private final int sharedThreadCount;
     private final int maxThreadCount;
     private final Map<Object, OwnerQueue> queuesByOwner = new LinkedHashMap<>();
+
+    /** The queues with a waiting task. A queue is removed while a field of its order changes. */
+    private final NavigableSet<OwnerQueue> waitingQueues = new TreeSet<>(START_ORDER);
+
+    private long creationCount;
     private int busyThreadCount;
     private long startCount;
 
@@ -78,10 +88,10 @@ public final class ElasticThreadPool extends AbstractExecutorService {
             if (isShutdown()) {
                 throw new RejectedExecutionException("Cannot run a task after shutdown");
             }
-            queuesByOwner
-                    .computeIfAbsent(owner, key -> new OwnerQueue(owner, startCount - 1))
-                    .waitingTasks
-                    .add(action);
+            OwnerQueue queue =
+                    queuesByOwner.computeIfAbsent(owner, key -> new OwnerQueue(owner, startCount - 1, creationCount++));
+            queue.waitingTasks.add(action);
+            waitingQueues.add(queue);
         }
         startThreads();
     }
@@ -103,8 +113,10 @@ public final class ElasticThreadPool extends AbstractExecutorService {
     /** Queues a task for which the operating system has refused a thread. Returns whether a busy thread will take it. */
     private synchronized boolean requeueTask(Task task) {
         busyThreadCount--;
+        waitingQueues.remove(task.queue());
         task.queue().runningCount--;
         task.queue().waitingTasks.addFirst(task.action());
+        enqueueIfWaiting(task.queue());
         return busyThreadCount > 0;
     }
 
@@ -126,7 +138,9 @@ public final class ElasticThreadPool extends AbstractExecutorService {
 
     private synchronized @Nullable Task replaceFinishedTask(Task finished) {
         busyThreadCount--;
+        waitingQueues.remove(finished.queue());
         finished.queue().runningCount--;
+        enqueueIfWaiting(finished.queue());
         if (finished.queue().getDemand() == 0) {
             queuesByOwner.remove(finished.queue().owner);
         }
@@ -137,20 +151,32 @@ public final class ElasticThreadPool extends AbstractExecutorService {
         if (busyThreadCount == maxThreadCount) {
             return null;
         }
-        long fairShare = FairShares.computeLevel(
-                sharedThreadCount, queuesByOwner.values().stream().mapToLong(OwnerQueue::getDemand));
-        long share = Math.max(1, Math.min(fairShare, (maxThreadCount - busyThreadCount) / RESERVE_DIVISOR));
-        OwnerQueue next = queuesByOwner.values().stream()
-                .filter(queue -> !queue.waitingTasks.isEmpty())
-                .min(START_ORDER)
-                .orElse(null);
-        if (next == null || (next.runningCount >= share && busyThreadCount >= sharedThreadCount)) {
+        OwnerQueue next = waitingQueues.isEmpty() ? null : waitingQueues.first();
+        if (next == null
+                || (busyThreadCount >= sharedThreadCount
+                        && next.runningCount > 0
+                        && next.runningCount >= computeShare())) {
             return null;
         }
+        waitingQueues.remove(next);
         busyThreadCount++;
         next.runningCount++;
         next.lastStartNumber = ++startCount;
-        return new Task(next, next.waitingTasks.remove());
+        Task task = new Task(next, next.waitingTasks.remove());
+        enqueueIfWaiting(next);
+        return task;
+    }
+
+    private long computeShare() {
+        long fairShare = FairShares.computeLevel(
+                sharedThreadCount, queuesByOwner.values().stream().mapToLong(OwnerQueue::getDemand));
+        return Math.min(fairShare, (maxThreadCount - busyThreadCount) / RESERVE_DIVISOR);
+    }
+
+    private void enqueueIfWaiting(OwnerQueue queue) {
+        if (!queue.waitingTasks.isEmpty()) {
+            waitingQueues.add(queue);
+        }
     }
 
     @Override
@@ -163,7 +189,9 @@ public final class ElasticThreadPool extends AbstractExecutorService {
         List<Runnable> dropped = queuesByOwner.values().stream()
                 .flatMap(queue -> queue.waitingTasks.stream())
                 .toList();
+        queuesByOwner.values().forEach(queue -> queue.waitingTasks.clear());
         queuesByOwner.clear();
+        waitingQueues.clear();
         threads.shutdownNow();
         return dropped;
     }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ final class HedgePolicy {
     private final NavigableMap<Integer, LatencyWindow> windowsByMaxBytes = new TreeMap<>();
     private final TokenBucket bucket = new TokenBucket(MAX_TOKENS, 0);
     private int remainingRecoveryCount;
+    private OptionalLong lastRecoverySuccessNanos = OptionalLong.empty();
 
     HedgePolicy(double quantile, double maxExtraRatio) {
         this.quantile = quantile;
@@ -97,7 +99,10 @@ final class HedgePolicy {
 
     /** Takes the latency of every request, also of one that lost its race, so that hedging does not bias the window. */
     synchronized void recordLatency(int sizeBytes, long nanos) {
-        remainingRecoveryCount = Math.max(0, remainingRecoveryCount - 1);
+        if (remainingRecoveryCount > 0) {
+            remainingRecoveryCount--;
+            lastRecoverySuccessNanos = OptionalLong.of(System.nanoTime());
+        }
         LatencyWindow window = findWindow(sizeBytes);
         if (window != null) {
             window.addSample(nanos);
@@ -108,6 +113,11 @@ final class HedgePolicy {
     synchronized void recordFailure() {
         bucket.clearTokens();
         remainingRecoveryCount = RECOVERY_REQUEST_COUNT;
+    }
+
+    /** Returns whether a request has succeeded within the last {@code period}, and shortly after another had failed. */
+    synchronized boolean hasSucceededAfterFailure(Duration period) {
+        return lastRecoverySuccessNanos.stream().anyMatch(nanos -> System.nanoTime() - nanos < period.toNanos());
     }
 
     private @Nullable LatencyWindow findWindow(int sizeBytes) {

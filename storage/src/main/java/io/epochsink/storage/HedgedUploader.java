@@ -1,8 +1,12 @@
 package io.epochsink.storage;
 
+import com.google.common.base.Throwables;
+import io.epochsink.runtime.ThrottledQueue;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,11 +32,21 @@ public final class HedgedUploader implements AutoCloseable {
 
     private static final Duration WARNING_INTERVAL = Duration.ofSeconds(5);
 
+    /** Longer than the backoff between two attempts of an upload. */
+    private static final Duration THROTTLING_RETENTION = Duration.ofSeconds(15);
+
+    /** While a bucket throttles, an urgent upload precedes those that started up to this much earlier. */
+    private static final Duration URGENT_LEAD = Duration.ofSeconds(10);
+
     private final HedgePolicy policy;
     private final ElasticThreadPool blockingThreads =
             ThreadPools.createFairPool("upload", SHARED_REQUEST_COUNT, MAX_REQUEST_COUNT);
     private final ScheduledThreadPoolExecutor timer = ThreadPools.createTimer("upload-timer");
     private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
+
+    private final Map<String, BucketScheduler> schedulersByBucket = new ConcurrentHashMap<>();
+
+    private volatile long throttledUntilNanos = System.nanoTime();
 
     public HedgedUploader() {
         this(HedgePolicy.createDefault());
@@ -75,10 +89,28 @@ public final class HedgedUploader implements AutoCloseable {
             byte[] content,
             double extraRequestRatio,
             IntPredicate attemptFilter) {
-        Upload upload = new Upload(
-                blockingThreads.getExecutor(owner), storage, location, content, extraRequestRatio, attemptFilter);
-        upload.submitRequest(false);
+        Upload upload = new Upload(owner, storage, location, content, extraRequestRatio, attemptFilter);
+        upload.scheduleRequest();
         return upload.result;
+    }
+
+    /** Uploads an object for which many others wait. Unless the bucket throttles, it sends two PUTs at once; see journal/close-to-saved.md. */
+    public CompletableFuture<Void> uploadUrgentObject(
+            Object owner, ObjectStorage storage, String location, byte[] content) {
+        Upload upload = new Upload(owner, storage, location, content, 0, failureCount -> true);
+        upload.priorityNanos -= URGENT_LEAD.toNanos();
+        upload.scheduleRequest();
+        if (!upload.scheduler.isLimited()) {
+            upload.submitRequest(true);
+        }
+        return upload.result;
+    }
+
+    /** Returns whether a store has recently throttled an upload. */
+    public boolean isThrottled() {
+        return throttledUntilNanos - System.nanoTime() > 0
+                // A store that refuses every upload may do so for this process alone.
+                && policy.hasSucceededAfterFailure(THROTTLING_RETENTION);
     }
 
     @Override
@@ -88,6 +120,7 @@ public final class HedgedUploader implements AutoCloseable {
     }
 
     private final class Upload {
+        private final Object owner;
         private final Executor executor;
         private final ObjectStorage storage;
         private final String location;
@@ -96,20 +129,31 @@ public final class HedgedUploader implements AutoCloseable {
         private final IntPredicate attemptFilter;
         private final CompletableFuture<Void> result = new CompletableFuture<>();
         private final AtomicInteger failureCount = new AtomicInteger();
+        private final AtomicInteger refusalCount = new AtomicInteger();
+        private final BucketScheduler scheduler;
+        private long priorityNanos = System.nanoTime();
 
         Upload(
-                Executor executor,
+                Object owner,
                 ObjectStorage storage,
                 String location,
                 byte[] content,
                 double extraRequestRatio,
                 IntPredicate attemptFilter) {
-            this.executor = executor;
+            this.owner = owner;
+            executor = blockingThreads.getExecutor(owner);
             this.extraRequestRatio = extraRequestRatio;
             this.attemptFilter = attemptFilter;
             this.storage = storage;
             this.location = location;
             this.content = content;
+            int bucketEnd = S3Location.hasS3Scheme(location) ? location.indexOf('/', "s3a://".length()) : 0;
+            scheduler = schedulersByBucket.computeIfAbsent(
+                    location.substring(0, Math.max(0, bucketEnd)), bucket -> new BucketScheduler(timer));
+        }
+
+        void scheduleRequest() {
+            scheduler.submitRequest(owner, priorityNanos, () -> submitRequest(false));
         }
 
         void submitRequest(boolean isHedge) {
@@ -121,13 +165,13 @@ public final class HedgedUploader implements AutoCloseable {
         }
 
         private void sendRequest(boolean isHedge) {
-            if (!isHedge && !attemptFilter.test(failureCount.get())) {
+            if (!isHedge && !attemptFilter.test(failureCount.get() + refusalCount.get() / S3Timeouts.MAX_ATTEMPTS)) {
                 result.cancel(false);
             }
             if (result.isDone()) {
                 return;
             }
-            if (!isHedge && failureCount.get() == 0) {
+            if (!isHedge && failureCount.get() == 0 && refusalCount.get() == 0) {
                 policy.registerUpload(content.length, extraRequestRatio).ifPresent(delays -> {
                     scheduleTask(delays.firstNanos(), this::submitHedge);
                     scheduleTask(delays.firstNanos() + delays.secondNanos(), this::submitHedge);
@@ -135,18 +179,26 @@ public final class HedgedUploader implements AutoCloseable {
             }
             long startNanos = System.nanoTime();
             try {
-                storage.putObject(location, content);
+                ThrottlingRetries.runWithoutRetries(() -> storage.putObject(location, content));
             } catch (RuntimeException | Error e) {
                 handleFailure(e, isHedge);
                 return;
             }
             policy.recordLatency(content.length, System.nanoTime() - startNanos);
+            scheduler.recordAcceptance(owner);
             result.complete(null);
         }
 
         private void handleFailure(Throwable failure, boolean isHedge) {
             if (failure instanceof UncheckedIOException ioFailure) {
                 policy.recordFailure();
+                if (ThrottlingRetries.isThrottling(Throwables.getRootCause(failure))) {
+                    throttledUntilNanos = System.nanoTime() + THROTTLING_RETENTION.toNanos();
+                    if (refusalCount.get() < ThrottledQueue.MAX_REFUSAL_COUNT) {
+                        handleRefusal(isHedge);
+                        return;
+                    }
+                }
                 // Only the original request is retried, so an upload has one chain of retries.
                 if (!isHedge) {
                     scheduleRetry(ioFailure);
@@ -156,14 +208,24 @@ public final class HedgedUploader implements AutoCloseable {
             }
         }
 
+        /** The backoff limits the retries of many processes with few uploads each, whose queues stay empty. */
+        private void handleRefusal(boolean isHedge) {
+            scheduler.recordRefusal(owner);
+            if (!isHedge) {
+                scheduleTask(S3Timeouts.drawBackoffNanos(refusalCount.getAndIncrement() / 2), this::scheduleRequest);
+            }
+        }
+
         private void submitHedge() {
-            if (failureCount.get() == 0 && policy.tryAcquireHedge()) {
+            if (failureCount.get() == 0 && !scheduler.isLimited() && policy.tryAcquireHedge()) {
                 submitRequest(true);
             }
         }
 
         private void scheduleRetry(UncheckedIOException failure) {
-            scheduleTask(S3Timeouts.drawBackoffNanos(failureCount.getAndIncrement()), () -> submitRequest(false));
+            scheduleTask(
+                    S3Timeouts.drawBackoffNanos(failureCount.getAndIncrement() + refusalCount.get()),
+                    () -> submitRequest(false));
             long now = System.nanoTime();
             long due = nextWarningNanos.get();
             if (now - due >= 0 && nextWarningNanos.compareAndSet(due, now + WARNING_INTERVAL.toNanos())) {

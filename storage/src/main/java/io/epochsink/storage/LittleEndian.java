@@ -3,6 +3,7 @@ package io.epochsink.storage;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Reads and writes little-endian integers at any offset of a byte array, each in one memory access. */
 public final class LittleEndian {
@@ -19,11 +20,23 @@ public final class LittleEndian {
         return (long) LONGS.get(bytes, offset);
     }
 
-    static void setInt(byte[] bytes, int offset, int value) {
+    /** Returns the eight bytes from {@code start} in big-endian order, with zeros for those from {@code end}. */
+    public static long getPaddedBigEndianLong(byte[] bytes, int start, int end) {
+        int length = Math.min(end - start, Long.BYTES);
+        if (length <= 0) {
+            return 0;
+        }
+        long word = start <= bytes.length - Long.BYTES
+                ? getLong(bytes, start)
+                : getLong(Arrays.copyOfRange(bytes, start, start + Long.BYTES), 0);
+        return Long.reverseBytes(word) & (-1L << (Long.SIZE - Byte.SIZE * length));
+    }
+
+    public static void setInt(byte[] bytes, int offset, int value) {
         INTS.set(bytes, offset, value);
     }
 
-    static void setLong(byte[] bytes, int offset, long value) {
+    public static void setLong(byte[] bytes, int offset, long value) {
         LONGS.set(bytes, offset, value);
     }
 }

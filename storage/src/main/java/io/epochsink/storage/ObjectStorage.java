@@ -1,6 +1,8 @@
 package io.epochsink.storage;
 
 import io.epochsink.protocol.v1.StorageProperty;
+import io.epochsink.storage.credentials.CredentialCache;
+import io.epochsink.storage.credentials.CredentialSource;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -19,7 +21,12 @@ public interface ObjectStorage extends AutoCloseable {
      * @throws IllegalArgumentException if a property is invalid or not supported
      */
     static ObjectStorage create(Map<String, String> properties) {
-        return new RoutingStorage(properties);
+        return create(properties, new CredentialCache(CredentialSource.NONE));
+    }
+
+    /** Like {@link #create(Map)}. A view takes its keys from {@code credentials} if its table's settings say that the catalog vends them. */
+    static ObjectStorage create(Map<String, String> properties, CredentialCache credentials) {
+        return new RoutingStorage(properties, credentials);
     }
 
     /**
@@ -70,6 +77,14 @@ public interface ObjectStorage extends AutoCloseable {
     /** Like {@link #listObjects(String, String)}, but includes the temporary files of uploads to a file system. */
     default Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
         return listObjects(prefix, startAfter);
+    }
+
+    /**
+     * Returns whether {@code location} belongs to Amazon S3 Tables, which removes unreferenced files itself. A listing of
+     * it is empty and a deletion does nothing, so it must hold no ledger.
+     */
+    static boolean isManagedByService(String location) {
+        return S3Location.isInTableBucket(location);
     }
 
     static boolean isTemporaryFile(String location) {

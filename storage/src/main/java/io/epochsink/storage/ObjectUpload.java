@@ -7,6 +7,15 @@ public interface ObjectUpload extends AutoCloseable {
 
     void writePart(byte[] content);
 
+    /**
+     * Makes {@code content} the next part, and returns a blocking call that writes it. Such calls may run concurrently, and must
+     * all have returned before {@link #completeUpload}. By default, the part is written at once.
+     */
+    default Runnable preparePart(byte[] content) {
+        writePart(content);
+        return () -> {};
+    }
+
     void completeUpload();
 
     /** Discards the parts, unless the upload was completed. */

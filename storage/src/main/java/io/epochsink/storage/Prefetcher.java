@@ -6,8 +6,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
@@ -23,17 +24,13 @@ public final class Prefetcher<I, R> implements AutoCloseable {
     private final ToLongFunction<I> sizeFunction;
     private final Function<I, R> function;
     private final Window window;
-    private final ExecutorService executor;
+    private final Executor executor;
     private final Deque<Future<R>> results = new ArrayDeque<>();
     private int startedCount;
     private long pendingBytes;
 
     public Prefetcher(
-            List<I> inputs,
-            ToLongFunction<I> sizeFunction,
-            Function<I, R> function,
-            Window window,
-            ExecutorService executor) {
+            List<I> inputs, ToLongFunction<I> sizeFunction, Function<I, R> function, Window window, Executor executor) {
         this.inputs = inputs;
         this.sizeFunction = sizeFunction;
         this.function = function;
@@ -94,7 +91,9 @@ public final class Prefetcher<I, R> implements AutoCloseable {
             if (!results.isEmpty() && pendingBytes + sizeBytes > window.maxBytes()) {
                 return;
             }
-            results.add(executor.submit(() -> function.apply(input)));
+            FutureTask<R> call = new FutureTask<>(() -> function.apply(input));
+            executor.execute(call);
+            results.add(call);
             pendingBytes += sizeBytes;
             startedCount++;
         }

@@ -2,7 +2,9 @@ package io.epochsink.storage;
 
 import io.epochsink.protocol.Locations;
 import io.epochsink.protocol.v1.StorageProperty;
+import io.epochsink.storage.credentials.CredentialCache;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +19,9 @@ final class RoutingStorage implements ObjectStorage {
     private final Supplier<S3Clients.Settings> settings;
     private final boolean ownsClients;
 
-    RoutingStorage(Map<String, String> localProperties) {
+    RoutingStorage(Map<String, String> localProperties, CredentialCache credentials) {
         localStorage = new LocalStorage();
-        clients = new S3Clients(localProperties);
+        clients = new S3Clients(localProperties, credentials);
         S3Clients.Settings localSettings = clients.resolveSettings(List.of());
         settings = () -> localSettings;
         ownsClients = true;
@@ -80,17 +82,22 @@ final class RoutingStorage implements ObjectStorage {
 
     @Override
     public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
-        return selectStorage(prefix).listObjects(prefix, startAfter);
+        return ObjectStorage.isManagedByService(prefix)
+                ? Collections.emptyIterator()
+                : selectStorage(prefix).listObjects(prefix, startAfter);
     }
 
     @Override
     public Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
-        return selectStorage(prefix).listObjectsAndUploads(prefix, startAfter);
+        return ObjectStorage.isManagedByService(prefix)
+                ? Collections.emptyIterator()
+                : selectStorage(prefix).listObjectsAndUploads(prefix, startAfter);
     }
 
     @Override
     public void deleteObjects(Collection<String> locations) {
         locations.stream()
+                .filter(location -> !ObjectStorage.isManagedByService(location))
                 .filter(location ->
                         clients.selectSettings(settings.get(), location).allowsDeletion())
                 .collect(Collectors.groupingBy(this::selectStorage))
@@ -106,7 +113,7 @@ final class RoutingStorage implements ObjectStorage {
 
     private ObjectStorage selectStorage(String location) {
         if (S3Location.hasS3Scheme(location)) {
-            return clients.getClient(clients.selectSettings(settings.get(), location));
+            return clients.getClient(settings.get(), location);
         }
         if (Locations.isOnFileSystem(location)) {
             return localStorage;

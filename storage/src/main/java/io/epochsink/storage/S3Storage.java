@@ -1,29 +1,27 @@
 package io.epochsink.storage;
 
 import com.google.common.collect.Iterators;
-import com.google.common.hash.Hashing;
 import com.google.common.io.ByteStreams;
-import com.google.common.primitives.Ints;
 import io.epochsink.storage.S3Gateways.Gateway;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.Base64;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -40,9 +38,8 @@ import software.amazon.awssdk.utils.Md5Utils;
 /** S3 through the AWS SDK. */
 final class S3Storage implements ObjectStorage {
     private static final int MAX_KEYS_PER_DELETE = 1_000;
-    private static final int STATUS_NOT_IMPLEMENTED = 501;
-    private static final List<String> TRANSIENT_BAD_REQUEST_CODES =
-            List.of("BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout");
+
+    private static final List<String> TRANSIENT_KEY_CODES = List.of("SlowDown", "InternalError", "ServiceUnavailable");
 
     private final S3Settings settings;
     private final SdkClients clients;
@@ -53,15 +50,24 @@ final class S3Storage implements ObjectStorage {
     private volatile boolean requiresMd5;
 
     S3Storage(S3Settings settings) {
+        this(settings, new SdkClients(settings), UnaryOperator.identity());
+    }
+
+    private S3Storage(S3Settings settings, SdkClients clients, UnaryOperator<S3Client> decorator) {
         this.settings = settings;
-        clients = new SdkClients(settings);
+        this.clients = clients;
         try {
-            client = callService("create a client for", "S3", clients::getRetryingClient);
-            gateways = new S3Gateways(settings, clients);
+            client = decorator.apply(callService("create a client for", "S3", clients::getRetryingClient));
+            gateways = new S3Gateways(settings, clients, decorator);
         } catch (RuntimeException e) {
             clients.close();
             throw e;
         }
+    }
+
+    /** Returns a view that shares this storage's connections, and must not be closed. */
+    S3Storage withClientDecorator(UnaryOperator<S3Client> decorator) {
+        return new S3Storage(settings, clients, decorator);
     }
 
     /** A HEAD loads the SDK's request pipeline, resolves credentials and opens a connection, whatever its status. */
@@ -97,9 +103,11 @@ final class S3Storage implements ObjectStorage {
                 try {
                     return gateway.client()
                             .putObject(
-                                    request.checksumCRC32(computeCrc32(content)).build(), createBody(content));
+                                    request.checksumCRC32(S3Checksums.computeCrc32(content))
+                                            .build(),
+                                    createBody(content));
                 } catch (S3Exception e) {
-                    if (!mayRefuseChecksumHeader(e)) {
+                    if (!S3Checksums.mayRefuseChecksumHeader(e)) {
                         throw e;
                     }
                 }
@@ -112,20 +120,6 @@ final class S3Storage implements ObjectStorage {
             UploadLatencies.recordRequest(
                     Objects.requireNonNullElse(gateway.name(), target.bucket()), content.length, startNanos);
         }
-    }
-
-    /** S3-compatible stores have no common error code for a header that they do not support. */
-    private static boolean mayRefuseChecksumHeader(S3Exception refusal) {
-        return refusal.statusCode() == STATUS_NOT_IMPLEMENTED
-                || (refusal.statusCode() == HttpStatusCode.BAD_REQUEST
-                        && !TRANSIENT_BAD_REQUEST_CODES.contains(
-                                String.valueOf(refusal.awsErrorDetails().errorCode())));
-    }
-
-    private static String computeCrc32(byte[] content) {
-        return Base64.getEncoder()
-                .encodeToString(
-                        Ints.toByteArray(Hashing.crc32().hashBytes(content).asInt()));
     }
 
     @Override
@@ -255,20 +249,31 @@ final class S3Storage implements ObjectStorage {
                 });
     }
 
+    /** S3 counts each key as a write, and throttles single keys in a response with status 200, which the SDK does not retry. */
     private void deleteBatch(String bucket, List<S3Location> objects) {
-        List<ObjectIdentifier> keys = objects.stream()
-                .map(object -> ObjectIdentifier.builder().key(object.key()).build())
+        List<S3Error> errors =
+                sendDelete(bucket, objects.stream().map(S3Location::key).toList());
+        for (int attemptIndex = 0; !errors.isEmpty(); attemptIndex++) {
+            if (attemptIndex + 1 == S3Timeouts.MAX_ATTEMPTS
+                    || !errors.stream().allMatch(error -> TRANSIENT_KEY_CODES.contains(String.valueOf(error.code())))) {
+                throw createFailure(
+                        "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0));
+            }
+            LockSupport.parkNanos(S3Timeouts.drawBackoffNanos(attemptIndex));
+            errors = sendDelete(bucket, errors.stream().map(S3Error::key).toList());
+        }
+    }
+
+    private List<S3Error> sendDelete(String bucket, List<String> keys) {
+        List<ObjectIdentifier> objects = keys.stream()
+                .map(key -> ObjectIdentifier.builder().key(key).build())
                 .toList();
-        List<S3Error> errors = callService(
+        return callService(
                 "delete objects of",
                 bucket,
                 () -> client.deleteObjects(request -> request.bucket(bucket)
-                                .delete(delete -> delete.objects(keys).quiet(true)))
+                                .delete(delete -> delete.objects(objects).quiet(true)))
                         .errors());
-        if (!errors.isEmpty()) {
-            throw createFailure(
-                    "Cannot delete " + errors.size() + " objects of " + bucket + ", first " + errors.get(0));
-        }
     }
 
     @Override

@@ -64,12 +64,12 @@ final class SdkClients implements AutoCloseable {
                 .putAuthScheme(new SignedChecksumAuthScheme())
                 .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
                 .overrideConfiguration(override -> override.scheduledExecutorService(timer)
-                        .retryStrategy(AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                        .retryStrategy(new ThrottlingRetries(AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(maxAttempts)
                                 // All tables would share its quota, so the failures of one would end the retries of the
                                 // others.
                                 .circuitBreakerEnabled(false)
-                                .build()));
+                                .build())));
         if (settings.endpoint() != null) {
             builder.endpointOverride(settings.endpoint());
         }

@@ -37,6 +37,10 @@ final class SdkCredentials implements AutoCloseable {
                     .asyncCredentialUpdateEnabled(true)
                     .build());
         }
+        return createStaticProvider(keys);
+    }
+
+    static AwsCredentialsProvider createStaticProvider(AccessKeys keys) {
         return StaticCredentialsProvider.create(
                 keys.sessionToken() == null
                         ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretAccessKey())

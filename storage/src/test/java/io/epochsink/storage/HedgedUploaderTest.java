@@ -3,6 +3,8 @@ package io.epochsink.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import io.epochsink.runtime.ThrottledQueue;
 import io.epochsink.tablesim.TableSim;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -53,6 +56,58 @@ class HedgedUploaderTest {
         }
         upload.get();
         assertThat(storage.getObject(LOCATION)).containsExactly(7);
+    }
+
+    @Test
+    void sendsLittleMoreThanAThrottlingBucketAccepts() throws Exception {
+        storage.warmUp(LOCATION);
+        simulator.createClient().addFault(Fault.throttle(Target.PUT, 50));
+        AtomicInteger requestCount = new AtomicInteger();
+        ObjectStorage counting = Reflection.newProxy(ObjectStorage.class, (proxy, method, arguments) -> {
+            requestCount.incrementAndGet();
+            storage.putObject((String) arguments[0], (byte[]) arguments[1]);
+            return null;
+        });
+
+        List<CompletableFuture<Void>> uploads = IntStream.range(0, 200)
+                .mapToObj(index -> uploader.uploadObject("job", counting, LOCATION + index, new byte[] {7}))
+                .toList();
+        CompletableFuture.allOf(uploads.toArray(CompletableFuture<?>[]::new)).get();
+
+        assertThat(requestCount.get()).isLessThan(3 * uploads.size());
+        assertThat(storage.listObjects(LOCATION)).toIterable().hasSameSizeAs(uploads);
+    }
+
+    @Test
+    void uploadsToARefusedPrefixDoNotPrecedeThoseOfAnotherOwner() throws Exception {
+        int uploadCount = 100;
+        storage.warmUp(LOCATION);
+        var refusals =
+                simulator.createClient().addFault(Fault.error(Target.PUT, 503).forSubstring("refused"));
+        AtomicInteger requestCount = new AtomicInteger();
+        ObjectStorage counting = Reflection.newProxy(ObjectStorage.class, (proxy, method, arguments) -> {
+            requestCount.incrementAndGet();
+            storage.putObject((String) arguments[0], (byte[]) arguments[1]);
+            return null;
+        });
+        for (int index = 0; index < uploadCount; index++) {
+            var unused = uploader.uploadObject("refused", counting, LOCATION + "-refused-" + index, new byte[] {7});
+        }
+        // The first attempts may all precede the first refusal. Later ones have waited in the queue.
+        refusals.waitUntilTriggered(uploadCount + 20, Duration.ofMinutes(1));
+
+        uploader.uploadObject("job", storage, LOCATION, new byte[] {7}).get();
+
+        assertThat(requestCount.get()).isLessThan(ThrottledQueue.MAX_REFUSAL_COUNT * uploadCount);
+    }
+
+    @Test
+    void learnsOfTheFirstThrottledRequest() throws Exception {
+        simulator.createClient().addFault(Fault.error(Target.PUT, 503).withMaxCount(1));
+
+        uploader.uploadObject("job", storage, LOCATION, new byte[] {7}).get();
+
+        assertThat(uploader.isThrottled()).isTrue();
     }
 
     @Test

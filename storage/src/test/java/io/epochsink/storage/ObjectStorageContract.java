@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -96,6 +97,21 @@ abstract class ObjectStorageContract {
             upload.completeUpload();
         }
         assertThat(listLocations(prefix)).containsExactly(prefix + "large");
+        assertThat(storage.getObject(prefix + "large")).isEqualTo(content);
+    }
+
+    @Test
+    void partsKeepTheOrderOfTheirPreparation() {
+        int partBytes = ObjectUpload.MIN_PART_BYTES;
+        byte[] content = createContent(2 * partBytes + 10);
+        try (ObjectUpload upload = storage.startUpload(prefix + "large")) {
+            Runnable first = upload.preparePart(Arrays.copyOf(content, partBytes));
+            Runnable second = upload.preparePart(Arrays.copyOfRange(content, partBytes, 2 * partBytes));
+            upload.writePart(Arrays.copyOfRange(content, 2 * partBytes, content.length));
+            CompletableFuture.allOf(CompletableFuture.runAsync(second), CompletableFuture.runAsync(first))
+                    .join();
+            upload.completeUpload();
+        }
         assertThat(storage.getObject(prefix + "large")).isEqualTo(content);
     }
 

@@ -32,6 +32,8 @@ class S3ResponsesTest {
     private static final String CONTENT_MD5 = "kAFQmDzST7DWlj99KOF/cg==";
     private static final Reply EMPTY_REPLY = new Reply(200, "");
 
+    private volatile String lastRequestBody = "";
+
     /** A reply of the store has an ETag header, and one of a gateway has none. */
     private record Reply(int status, String body, boolean hasEntityTag) {
         Reply(int status, String body) {
@@ -119,7 +121,38 @@ class S3ResponsesTest {
             assertThatThrownBy(upload::completeUpload).isInstanceOf(UncheckedIOException.class);
         }
         assertThat(requests.get(requests.size() - 1).getRequestMethod()).isEqualTo("DELETE");
-        assertThat(getHeader(requests.get(1), "content-md5")).isEqualTo(CONTENT_MD5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "POST", "PUT"})
+    void partsHaveCrc32UnlessTheStoreRefusesIt(String refusingMethod) {
+        Function<HttpExchange, Reply> script = request -> {
+            String partChecksum = getHeader(request, "x-amz-checksum-crc32");
+            if (request.getRequestMethod().equals(refusingMethod)
+                    && (partChecksum != null || getHeader(request, "x-amz-checksum-algorithm") != null)) {
+                return new Reply(501, formatError("NotImplemented"));
+            }
+            if (partChecksum != null) {
+                request.getResponseHeaders().set("x-amz-checksum-crc32", partChecksum);
+            }
+            return request.getRequestMethod().equals("PUT")
+                    ? EMPTY_REPLY
+                    : new Reply(200, "<Result><UploadId>7</UploadId><ETag>1</ETag></Result>");
+        };
+        try (ObjectStorage storage = createStorage(Map.of(), script);
+                ObjectUpload upload = storage.startUpload(LOCATION)) {
+            upload.writePart(CONTENT);
+            upload.completeUpload();
+        }
+
+        boolean hasCrc32 = refusingMethod.equals("none");
+        HttpExchange part = requests.get(requests.size() - 2);
+        assertThat(requests).hasSize(hasCrc32 ? 3 : 4);
+        assertThat(getHeader(requests.get(0), "x-amz-checksum-algorithm")).isEqualTo("CRC32");
+        assertThat(getHeader(part, "x-amz-checksum-crc32")).isEqualTo(hasCrc32 ? "NSRBwg==" : null);
+        assertThat(getHeader(part, "content-md5")).isEqualTo(hasCrc32 ? null : CONTENT_MD5);
+        assertThat(lastRequestBody.contains("<ChecksumCRC32>NSRBwg==</ChecksumCRC32>"))
+                .isEqualTo(hasCrc32);
     }
 
     @Test
@@ -129,6 +162,18 @@ class S3ResponsesTest {
             assertThatThrownBy(() -> storage.deleteObjects(List.of(LOCATION, LOCATION + "2")))
                     .hasMessageContaining("AccessDenied");
         }
+    }
+
+    @Test
+    void throttledKeyIsDeletedAgain() {
+        String throttled = "<DeleteResult><Error><Key>key</Key><Code>SlowDown</Code></Error></DeleteResult>";
+        try (ObjectStorage storage = createStorage(
+                Map.of(), request -> new Reply(200, requests.size() < 3 ? throttled : "<DeleteResult/>"))) {
+            storage.deleteObjects(List.of(LOCATION, LOCATION + "2"));
+        }
+        assertThat(requests).hasSize(3);
+        assertThat(Integer.parseInt(getHeader(requests.get(1), "content-length")))
+                .isLessThan(Integer.parseInt(getHeader(requests.get(0), "content-length")));
     }
 
     @Test
@@ -201,7 +246,7 @@ class S3ResponsesTest {
 
     private ObjectStorage createStorage(Map<String, String> extraProperties, Function<HttpExchange, Reply> script) {
         server.createContext("/", exchange -> {
-            exchange.getRequestBody().readAllBytes();
+            lastRequestBody = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             requests.add(exchange);
             Reply reply = script.apply(exchange);
             byte[] body = reply.body().getBytes(UTF_8);

@@ -3,6 +3,8 @@ package io.epochsink.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.storage.credentials.CredentialCache;
+import io.epochsink.storage.credentials.CredentialSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +79,7 @@ class StateLocationTest {
     }
 
     private S3Settings selectSettings(String location) {
-        try (S3Clients clients = new S3Clients(properties)) {
+        try (S3Clients clients = new S3Clients(properties, new CredentialCache(CredentialSource.NONE))) {
             return clients.selectSettings(clients.resolveSettings(List.of()), location);
         }
     }

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.AdoptableTask;
+import io.epochsink.table.api.CommitLogStore;
 import io.epochsink.table.api.LostReferences;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
@@ -19,6 +20,7 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.SnapshotFiles;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.commit.TableVersions;
+import io.epochsink.table.history.IcebergCommitLogStore;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.FileOwners;
 import io.epochsink.table.maintenance.ReferencedFiles;
@@ -255,13 +257,23 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     public CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch) {
         return calls.submitAction(() -> {
             Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
-            ledger.writeFloor(Math.max(firstEpoch, ledger.readFloor()));
+            long floorEpoch = Math.max(firstEpoch, ledger.readFloor());
+            ledger.writeFloor(floorEpoch);
+            ledger.trimKeyFiles(Ledger.createReference(watermark.epoch(), watermark.digest()), floorEpoch);
         });
     }
 
     @Override
     public CompletableFuture<Void> deleteFiles(List<String> locations) {
         return calls.submitAction(() -> storage.deleteObjects(locations));
+    }
+
+    @Override
+    public Optional<CommitLogStore> findCommitLogStore() {
+        return Optional.of(new IcebergCommitLogStore(storage, task -> {
+            throwIfCancelled();
+            calls.execute(task);
+        }));
     }
 
     void cancelOperations() {

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import com.google.common.base.Throwables;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.Futures;
@@ -32,6 +33,8 @@ import io.epochsink.table.deadletter.DeadLetterAppender;
 import io.epochsink.table.deadletter.DeletedRowCounter;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.JobRecord;
+import io.epochsink.table.ledger.JobRecordCache;
+import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.migration.JobRecordMigration;
@@ -47,11 +50,18 @@ final class IcebergTableStore implements TableStore {
     private final TableClient client;
     private final SharedResources resources;
     private final BlockingCalls calls;
+    private final JobRecordCache jobRecords;
     private final StagedFileVerifier verifier;
     private final DeadLetterAppender deadLetters;
     private final IcebergMaintenanceStore maintenance;
 
-    IcebergTableStore(String table, CatalogClient catalog, BlockingCalls calls, SharedResources resources) {
+    IcebergTableStore(
+            String table,
+            CatalogClient catalog,
+            BlockingCalls calls,
+            SharedResources resources,
+            JobRecordCache jobRecords) {
+        this.jobRecords = jobRecords;
         this.catalog = catalog;
         this.resources = resources;
         this.calls = calls;
@@ -67,6 +77,7 @@ final class IcebergTableStore implements TableStore {
             TableView view = client.loadTable();
             // Here, so that an invalid location fails the load, and the event loop finds the version computed.
             var unused = view.findVersion();
+            precomputeLayout(view);
             client.storeObservations(calls);
             return view;
         });
@@ -141,8 +152,13 @@ final class IcebergTableStore implements TableStore {
     public CompletableFuture<JobRecords> readJobRecords(TableView view, boolean migrates) {
         LoadedTable table = (LoadedTable) view;
         return calls.submitCall(() -> {
-            JobRecordMigration migration =
-                    new JobRecordMigration(client.openJobRecords(table, calls), table, catalog.getId());
+            JobRecordStore records = client.openJobRecords(table, calls);
+            JobRecordMigration migration = new JobRecordMigration(
+                    table.getWatermarks().size() >= JobRecordCache.MIN_JOB_COUNT
+                            ? records.withCache(jobRecords)
+                            : records,
+                    table,
+                    catalog.getId());
             try {
                 if (migrates) {
                     migration.migrateTable();
@@ -209,6 +225,16 @@ final class IcebergTableStore implements TableStore {
     public void close() {
 
         maintenance.cancelOperations();
+    }
+
+    /** A view caches these results, so the event loop need not compute them. */
+    private static void precomputeLayout(TableView view) {
+        try {
+            var unused = view.lacksTableTimes();
+            var unusedLayout = view.getLayout(JobSpec.getDefaultInstance());
+        } catch (RuntimeException repeatedForEachJob) {
+            // The job that needs the layout gets the same exception, and reports it.
+        }
     }
 
     private IntentEncoder createEncoder(LoadedTable base, RequestOptions options) {

@@ -12,6 +12,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.credentials.CredentialCache;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
@@ -30,6 +31,7 @@ import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.ClusterRecords;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.ledger.JobRecord;
+import io.epochsink.table.ledger.JobRecordCache;
 import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.SharedResources;
@@ -70,6 +72,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final SharedResources resources;
     private final PageVerifier pageVerifier;
     private final StoreVerifier storeVerifier;
+    private final JobRecordCache jobRecords = new JobRecordCache();
     private final String probeFileName = new StagedFileNames(RoundId.getDefaultInstance(), 0, 0)
             .createName(ThreadLocalRandom.current().nextLong());
 
@@ -78,12 +81,12 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
             Function<ObjectStorage, RewriteExecutor> createExecutor,
             Function<ObjectStorage, PageVerifier> createVerifier) {
         catalog = new CatalogClient(catalogProperties);
-        storage = ObjectStorage.create(catalogProperties);
-        rewriteStorage = ObjectStorage.create(catalogProperties);
+        storage = ObjectStorage.create(catalogProperties, catalog.getCredentials());
+        rewriteStorage = ObjectStorage.create(catalogProperties, catalog.getCredentials());
         resources = new SharedResources(
                 storage, new MetadataUploader(storage), calls, createExecutor.apply(rewriteStorage));
         pageVerifier = createVerifier.apply(storage);
-        storeVerifier = new StoreVerifier(catalog, storage, calls);
+        storeVerifier = new StoreVerifier(catalog, storage, calls, jobRecords);
         epochWriter = new EpochWriter(resources.uploader(), catalog.getId());
     }
 
@@ -185,6 +188,10 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         } catch (RuntimeException e) {
             LOG.debug("Cannot delete the probe {}", location, e);
         }
+    }
+
+    public CredentialCache getCredentials() {
+        return catalog.getCredentials();
     }
 
     public String getCatalogId() {
@@ -326,7 +333,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public TableStore openTable(String table) {
-        return new IcebergTableStore(table, catalog, calls, getTableResources(table));
+        return new IcebergTableStore(table, catalog, calls, getTableResources(table), jobRecords);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.ledger.JobRecordCache;
 import io.epochsink.table.ledger.Ledger;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,10 +34,17 @@ final class StoreVerifier {
     private final CatalogClient catalog;
     private final ObjectStorage storage;
     private final BlockingCalls calls;
+    private final JobRecordCache jobRecords;
+
+    /** By table UUID, the number of jobs for which the job records were read ahead. */
+    private final Cache<String, Integer> prefetchedJobCounts =
+            CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
+
     private final Cache<Store, CompletableFuture<Void>> checksByStore =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
-    StoreVerifier(CatalogClient catalog, ObjectStorage storage, BlockingCalls calls) {
+    StoreVerifier(CatalogClient catalog, ObjectStorage storage, BlockingCalls calls, JobRecordCache jobRecords) {
+        this.jobRecords = jobRecords;
         this.catalog = catalog;
         this.storage = storage;
         this.calls = calls;
@@ -80,9 +88,22 @@ final class StoreVerifier {
                     "The catalog of this node has no table %s with UUID %s; check its catalog properties"
                             .formatted(table, tableUuid));
         }
+        prefetchJobRecords(client, view);
         client.readManifests(view);
         checkEmptyTable(client, tableStorage, view);
         return view;
+    }
+
+    /** This node may become the committer of a shared table, which reads every job's records before its first request. */
+    private void prefetchJobRecords(TableClient client, LoadedTable view) {
+        Integer jobCount = view.getWatermarks().size();
+        if (jobCount >= JobRecordCache.MIN_JOB_COUNT
+                && !jobCount.equals(
+                        prefetchedJobCounts.asMap().put(view.getMetadata().uuid(), jobCount))) {
+            // A failure costs only the benefit; the committer's own read reports it.
+            var unused = calls.submitCall(() ->
+                    client.openJobRecords(view, calls).withCache(jobRecords).readRecords());
+        }
     }
 
     /**

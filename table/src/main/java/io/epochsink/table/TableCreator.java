@@ -13,6 +13,7 @@ import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
 import io.epochsink.table.definition.CopiedWatermarks;
 import io.epochsink.table.definition.EventTimeColumn;
+import io.epochsink.table.definition.SelectionColumns;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
@@ -56,16 +57,15 @@ final class TableCreator {
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
         EventTimeColumn.resolveName(job, table);
-        try {
-            TableLocations.readFrom(table);
-        } catch (IllegalArgumentException e) {
-            throw new InvalidJobException(String.valueOf(e.getMessage()));
-        }
+        SelectionColumns.checkColumns(job, table);
+        ObjectStorage tableStorage =
+                storage.withProperties(loaded.storageConfig().getValidProperties(job.getTable()));
+        LedgerLocationCheck.checkLocation(catalog, tableStorage, table);
         CopiedWatermarks.checkWatermarks(
                 job.getTable(),
                 table,
                 () -> JobRecordStore.open(
-                                storage.withProperties(loaded.storageConfig().getValidProperties(job.getTable())),
+                                tableStorage,
                                 TableLocations.readFrom(table),
                                 definition.identifier().toString(),
                                 Runnable::run)

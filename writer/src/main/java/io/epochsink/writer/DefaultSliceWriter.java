@@ -66,6 +66,11 @@ final class DefaultSliceWriter implements SliceWriter {
     }
 
     @Override
+    public AppendResult tryAppend(RecordBatch batch) {
+        return appender.runAppends(() -> SliceWriter.super.tryAppend(batch));
+    }
+
+    @Override
     public boolean append(long offset, long nextOffset, Payload payload) throws InterruptedException {
         checkTable(payload);
         return appender.append(offset, nextOffset, payload.encoding, payload.bytes, payload.start, payload.length)

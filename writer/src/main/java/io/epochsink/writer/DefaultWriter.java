@@ -27,22 +27,27 @@ final class DefaultWriter implements Writer {
     private final SessionHost host;
     private final WriterSession session;
     private final WriterLog log;
+    /** False on a pool, where another process gets the writer's slices. */
+    private final boolean keepsLog;
     /** Gets whether every record is known to be saved. */
     private final Consumer<Boolean> onClosed;
     // Whether the appended records were saved before the timeout of a close.
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private @Nullable CompletableFuture<Boolean> closed;
+    private boolean hasSourceError;
 
     DefaultWriter(
             WriterEnvironment environment,
             SessionHost host,
             WriterSession session,
             WriterLog log,
+            boolean keepsLog,
             Consumer<Boolean> onClosed) {
         this.environment = environment;
         this.host = host;
         this.session = session;
         this.log = log;
+        this.keepsLog = keepsLog;
         this.onClosed = onClosed;
         loop = environment.session().loop();
     }
@@ -103,8 +108,12 @@ final class DefaultWriter implements Writer {
     }
 
     @Override
-    public void setSourceError(String message) {
-        loop.execute(() -> session.setSourceError(Secrets.redactText(message)));
+    public synchronized void setSourceError(String message) {
+        // A source clears the error of each writer every second.
+        if (hasSourceError || !message.isEmpty()) {
+            hasSourceError = !message.isEmpty();
+            loop.execute(() -> session.setSourceError(Secrets.redactText(message)));
+        }
     }
 
     @Override
@@ -151,7 +160,7 @@ final class DefaultWriter implements Writer {
     synchronized CompletableFuture<Boolean> leaveJob() {
         if (closed == null) {
             host.removeSession(session);
-            closed = session.closeLog()
+            closed = session.closeLog(keepsLog)
                     .thenApplyAsync(
                             ignored -> {
                                 onClosed.accept(!drained.isCompletedExceptionally() && drained.join());
@@ -160,9 +169,5 @@ final class DefaultWriter implements Writer {
                             environment.callbackExecutor());
         }
         return closed;
-    }
-
-    void syncLog() {
-        log.syncBacklog();
     }
 }

@@ -6,9 +6,10 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.Releases;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.runtime.EventLoop;
-import io.epochsink.writer.log.LogMemory;
+import io.epochsink.writer.log.LogSpiller;
 import io.epochsink.writer.log.WriterLog;
 import io.epochsink.writer.session.SessionHost;
 import io.epochsink.writer.session.WriterSession;
@@ -27,18 +28,16 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Builds the writers of one client, syncs their logs, and closes them. */
+/** Builds the writers of one client, and closes them. */
 final class DefaultWriterClient implements WriterClient {
     private static final Logger LOG = LoggerFactory.getLogger(DefaultWriterClient.class);
-    // A record that is saved within this time causes no sync. Any other is synced within twice this time.
-    private static final Duration SYNC_INTERVAL = Duration.ofMillis(2_500);
     // Bounds the wait for a blocked disk or listener.
     private static final Duration SHUTDOWN_TIMEOUT = Duration.ofSeconds(5);
 
     private final WriterEnvironment environment;
     private final EventLoop loop;
     private final long maxLogBytes;
-    private final LogMemory logMemory = new LogMemory(MemoryBudget.ofProcess().getLogBytes());
+    private final LogSpiller spiller;
     private final SessionHost host;
     private final Map<String, DefaultWriter> writers = new LinkedHashMap<>();
     private final CompletableFuture<Boolean> closeResult = new CompletableFuture<>();
@@ -51,11 +50,13 @@ final class DefaultWriterClient implements WriterClient {
         this.environment = environment;
         this.maxLogBytes = maxLogBytes;
         loop = environment.session().loop();
+        spiller = new LogSpiller(MemoryBudget.ofProcess().getLogBytes(), environment.syncExecutor());
         RandomGenerator random = environment.session().random();
         Hello hello = Hello.newBuilder()
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setFeatureVersion(Limits.WRITER_FEATURE_VERSION)
                 .setLibrary(Limits.JAVA_LIBRARY)
+                .setRelease(Releases.CURRENT)
                 .setProcessId(HexFormat.of().toHexDigits(random.nextLong())
                         + HexFormat.of().toHexDigits(random.nextLong()))
                 .setDescription(description)
@@ -63,7 +64,7 @@ final class DefaultWriterClient implements WriterClient {
                 .build();
         host = new SessionHost(environment.session(), hello, coordinators);
         loop.execute(host::start);
-        loop.schedule(SYNC_INTERVAL, this::syncLogs);
+        loop.schedule(LogSpiller.CHECK_INTERVAL, this::checkLogs);
     }
 
     @Override
@@ -81,13 +82,13 @@ final class DefaultWriterClient implements WriterClient {
                 "Writer " + name,
                 environment.disks().apply(jobName, writerId),
                 maxLogBytes,
-                logMemory,
+                spiller,
                 loop::getNanoTime,
                 environment.callbackExecutor());
         ListenerAdapter adapter = new ListenerAdapter(name, listener, environment.callbackExecutor());
         WriterSession session = new WriterSession(host.getJobContext(jobName), jobName, writerId, log, adapter);
-        DefaultWriter writer =
-                new DefaultWriter(environment, host, session, log, isSaved -> removeWriter(jobName, name, isSaved));
+        DefaultWriter writer = new DefaultWriter(
+                environment, host, session, log, poolAgent == null, isSaved -> removeWriter(jobName, name, isSaved));
         writers.put(name, writer);
         loop.execute(() -> host.addSession(session));
         return writer;
@@ -130,6 +131,7 @@ final class DefaultWriterClient implements WriterClient {
         } finally {
             // An interrupted thread would not wait for the delivery of Leave.
             boolean isInterrupted = Thread.interrupted();
+            spiller.stopWrites();
             environment.releaseResources().run();
             closeResult.complete(isSaved);
             if (isInterrupted) {
@@ -173,12 +175,12 @@ final class DefaultWriterClient implements WriterClient {
                 .thenApply(ignored -> results.stream().allMatch(CompletableFuture::join));
     }
 
-    private void syncLogs() {
+    private void checkLogs() {
         environment.syncExecutor().execute(() -> {
             try {
-                getWriters().forEach(DefaultWriter::syncLog);
+                spiller.checkLogs();
             } finally {
-                loop.schedule(SYNC_INTERVAL, this::syncLogs);
+                loop.schedule(LogSpiller.CHECK_INTERVAL, this::checkLogs);
             }
         });
     }

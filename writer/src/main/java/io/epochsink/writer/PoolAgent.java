@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.PoolOffer;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.GuardedEventLoop;
+import io.epochsink.runtime.PauseMeter;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.log.LogDisk;
 import io.epochsink.writer.session.PoolLink;
@@ -80,6 +81,7 @@ final class PoolAgent implements PoolLink.Agent {
     /** An id cannot be used again until its writer has closed. */
     private final Multiset<String> closingJobs = HashMultiset.create();
 
+    private final PauseMeter pauseMeter = new PauseMeter(POLL_INTERVAL);
     private Map<String, Integer> placedCounts = Map.of();
     private long measuredNanos;
     private Duration measuredCpuTime = Duration.ZERO;
@@ -101,6 +103,7 @@ final class PoolAgent implements PoolLink.Agent {
             link.setAgent(this);
             measuredCpuTime = host.getCpuTime();
             measuredNanos = loop.getNanoTime();
+            schedulePauseSample();
             advanceState();
         });
     }
@@ -117,7 +120,8 @@ final class PoolAgent implements PoolLink.Agent {
                 .setZone(identity.zone())
                 .setStartedUnixMs(startedUnixMillis)
                 .setProcessName(identity.processName())
-                .setCapacityCores(identity.capacityCores());
+                .setCapacityCores(identity.capacityCores())
+                .setPausedFraction(pauseMeter.getPausedFraction());
         shares.forEach((job, share) -> {
             share.offeredRegisteredCount = share.countRegisteredWriters();
             offer.addShares(JobShare.newBuilder()
@@ -142,6 +146,16 @@ final class PoolAgent implements PoolLink.Agent {
             placedCounts = writerCounts;
             loop.runGuarded(alarm::wakeNow);
         }
+    }
+
+    private void schedulePauseSample() {
+        long startNanos = loop.getNanoTime();
+        loop.schedule(POLL_INTERVAL, () -> {
+            pauseMeter.recordTick(loop.getElapsed(startNanos));
+            if (!stopped) {
+                schedulePauseSample();
+            }
+        });
     }
 
     private void onFailure(Throwable error) {
@@ -200,7 +214,7 @@ final class PoolAgent implements PoolLink.Agent {
 
     private void closeWriter(Writer writer) {
         CompletableFuture<Void> closed = writer.close(Duration.ZERO)
-                .thenRunAsync(() -> deleteLog(writer), environment.session().logExecutor());
+                .thenRunAsync(() -> deleteLog(writer), environment.session().diskLogExecutor());
         closingJobs.add(writer.getJobName());
         Runnable finish = () -> {
             closingJobs.remove(writer.getJobName());

@@ -3,9 +3,12 @@ package io.epochsink.writer;
 import io.epochsink.parquet.ZstdLibrary;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.runtime.ThreadEventLoop;
+import io.epochsink.storage.credentials.CoordinatorCredentialSource;
 import io.epochsink.writer.log.FileLogDisk;
+import io.epochsink.writer.log.LogSpiller;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.session.SessionContext;
+import io.epochsink.writer.session.Transport;
 import io.epochsink.writer.staging.ParquetEpochStager;
 import io.epochsink.writer.transport.GrpcTransport;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The threads, sockets and files of a client in production. Their number does not depend on that of its writers. */
 final class ProcessResources {
@@ -27,9 +31,10 @@ final class ProcessResources {
         config.coordinators().forEach(config.security()::checkAddress);
         ZstdLibrary.preloadLibrary();
         DataDirectory directory = DataDirectory.lock(config.dataDirectory());
+        CoordinatorCredentialSource credentials = new CoordinatorCredentialSource(config.security());
         ParquetEpochStager stager;
         try {
-            stager = ParquetEpochStager.create(config.storageProperties(), decoders);
+            stager = ParquetEpochStager.create(config.storageProperties(), credentials, decoders);
         } catch (RuntimeException error) {
             directory.close();
             throw error;
@@ -37,14 +42,26 @@ final class ProcessResources {
 
         ThreadEventLoop loop = new ThreadEventLoop("epochsink-session");
         GrpcTransport transport = new GrpcTransport(loop, config.security());
+        Transport recordingTransport = (address, listener) -> {
+            credentials.addAddress(address);
+            return transport.openStream(address, listener);
+        };
         // At least two, so that one writer's recovery or large epoch does not delay all others.
         int logThreadCount =
                 Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
         ExecutorService logExecutor = createExecutor("epochsink-log", logThreadCount);
+        ExecutorService diskLogExecutor = createExecutor("epochsink-disk-log", logThreadCount);
         ExecutorService callbackExecutor = createExecutor("epochsink-callback", 1);
-        ExecutorService syncExecutor = createExecutor("epochsink-sync", 1);
+        ExecutorService syncExecutor = createExecutor("epochsink-spill", LogSpiller.THREAD_COUNT);
         return new WriterEnvironment(
-                new SessionContext(loop, transport, stager, logExecutor, new SplittableRandom()),
+                new SessionContext(
+                        loop,
+                        recordingTransport,
+                        stager,
+                        logExecutor,
+                        diskLogExecutor,
+                        new SplittableRandom(),
+                        new AtomicLong()),
                 (jobName, writerId) -> new FileLogDisk(directory.getLogDirectory(jobName, writerId)),
                 callbackExecutor,
                 syncExecutor,
@@ -54,6 +71,7 @@ final class ProcessResources {
                     stager.close();
 
                     logExecutor.shutdown();
+                    diskLogExecutor.shutdown();
                     callbackExecutor.shutdown();
                     syncExecutor.shutdown();
                     directory.close();

@@ -79,6 +79,25 @@ public interface SliceWriter {
     }
 
     /**
+     * Appends the remaining records of {@code batch}, in order, until one finds no space. {@link
+     * RecordBatch#getAppendedCount} then says how many are appended, also after an exception.
+     *
+     * @return {@link AppendResult#APPENDED} if none remains; otherwise the result for the first that remains
+     * @throws IllegalArgumentException as {@link #tryAppend(long, long, Payload)} does
+     */
+    default AppendResult tryAppend(RecordBatch batch) {
+        for (; batch.hasRemaining(); batch.appendedCount++) {
+            int index = batch.appendedCount;
+            AppendResult result = tryAppend(
+                    batch.offsets[index], batch.nextOffsets[index], batch.fingerprints[index], batch.payloads[index]);
+            if (result != AppendResult.APPENDED) {
+                return result;
+            }
+        }
+        return AppendResult.APPENDED;
+    }
+
+    /**
      * Appends a record, and blocks while the log is full. It must not be called from a listener.
      *
      * @return false if this slice writer is revoked, in which case nothing was appended

@@ -12,7 +12,7 @@ import java.util.function.BiFunction;
  * @param session the event loop, the network, the stager, and the executor of log operations
  * @param disks returns the log directory of a job name and a writer id
  * @param callbackExecutor runs listeners and completes futures, one task at a time and never on the calling thread
- * @param syncExecutor syncs logs
+ * @param syncExecutor writes, deletes and syncs the files of logs, never on the calling thread
  * @param releaseResources runs last when the client is closed
  */
 public record WriterEnvironment(

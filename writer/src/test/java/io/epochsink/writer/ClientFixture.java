@@ -62,6 +62,7 @@ final class ClientFixture implements WriterListener {
     boolean isListenerBlocked;
 
     final List<Runnable> blockedCallbacks = new ArrayList<>();
+    boolean isStoreThrottling;
     /** If it is set, the next task of the log executor is moved to {@link #blockedLogTask}, like one on a slow disk. */
     boolean shouldBlockNextLogTask;
 
@@ -239,6 +240,11 @@ final class ClientFixture implements WriterListener {
         @Override
         public Optional<OpenEpoch> openEpoch() {
             return stager.openEpoch();
+        }
+
+        @Override
+        public boolean isThrottled() {
+            return isStoreThrottling;
         }
     }
 

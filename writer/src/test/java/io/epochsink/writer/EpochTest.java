@@ -2,6 +2,7 @@ package io.epochsink.writer;
 
 import static io.epochsink.writer.ClientFixture.appendRecords;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.epochsink.protocol.v1.Report;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class EpochTest {
@@ -146,6 +148,7 @@ class EpochTest {
         SliceWriter slice = first.completeRound(1, 1, Map.of(0, 0L)).get(0);
         appendRecords(slice, 20, 100);
         first.sendProgress(1, 4, 0);
+        first.loop.advance(Duration.ofSeconds(6));
         MemoryLogDisk beforeTruncation = first.disk.copy();
         first.sendProgress(1, 4, 4);
         assertThat(first.disk.getUsedBytes()).isLessThan(beforeTruncation.getUsedBytes());
@@ -191,6 +194,7 @@ class EpochTest {
     void crashesFasterThanABacklogDrainsStillRaiseTheSavedEpochAndShrinkTheLog() {
         int recordBytes = 1 << 20;
         appendRecords(fixture.completeRound(1, 1, Map.of(0, 0L)).get(0), 24, recordBytes);
+        fixture.loop.advance(Duration.ofSeconds(6));
         long savedOffset = 0;
         for (int epoch = 1; epoch <= 4; epoch++) {
             long previousBytes = fixture.disk.getUsedBytes();
@@ -225,6 +229,45 @@ class EpochTest {
         assertThat(bounded.owner.getReports()).extracting(Report::getHasBacklog).containsExactly(true, false);
         assertThat(slice.getSavedOffset()).isEqualTo(slice.getNextOffset());
         assertThat(slice.whenWritable()).isCompleted();
+    }
+
+    @Test
+    void batchContinuesAfterAFullLog() {
+        ClientFixture small = new ClientFixture(new MemoryLogDisk(), 4 << 10);
+        SliceWriter slice = small.completeRound(1, 1, Map.of(0, 0L)).get(0);
+        RecordBatch batch = new RecordBatch();
+        byte[] bytes = new byte[40 * 100];
+        for (int index = 0; index < 40; index++) {
+            batch.addRecord(2L * index, 2L * index + 1, 7 + index, Payload.ofJson(bytes, 100 * index, 100));
+        }
+
+        assertThat(slice.tryAppend(batch)).isEqualTo(AppendResult.LOG_FULL);
+        assertThat(batch.getAppendedCount()).isBetween(1, 39);
+        assertThat(batch.getFirstRemainingOffset()).isEqualTo(slice.getNextOffset() + 1);
+        small.sendProgress(1, 1, 0);
+        small.sendProgress(1, 1, 1);
+        assertThat(slice.tryAppend(batch)).isEqualTo(AppendResult.APPENDED);
+        small.sendProgress(1, 2, 1);
+
+        assertThat(batch.hasRemaining()).isFalse();
+        assertThat(slice.getFingerprint()).isEqualTo(46);
+        assertThat(small.stagedRecords)
+                .extracting(StagedRecord::offset)
+                .isEqualTo(
+                        LongStream.range(0, 40).map(index -> 2 * index).boxed().toList());
+    }
+
+    @Test
+    void batchStopsAtAnOffsetThatGoesBack() {
+        SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
+        RecordBatch batch = new RecordBatch();
+        batch.addRecord(5, 6, 0, Payload.ofJson("{}"));
+        batch.addRecord(5, 6, 0, Payload.ofJson("{}"));
+
+        assertThatIllegalArgumentException().isThrownBy(() -> slice.tryAppend(batch));
+
+        assertThat(batch.getAppendedCount()).isOne();
+        assertThat(slice.getNextOffset()).isEqualTo(6);
     }
 
     @Test

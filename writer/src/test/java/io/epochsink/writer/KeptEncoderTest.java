@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import com.google.common.io.Resources;
 import io.epochsink.protocol.ReplacedFieldNames;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.writer.log.LogSpiller;
 import io.epochsink.writer.staging.RowEncoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -153,6 +154,7 @@ class KeptEncoderTest {
                 .build();
         assertThat(assignSlice(restored).tryAppend(0, row)).isEqualTo(AppendResult.APPENDED);
         assertThat(assignSlice(restored).getNextOffset()).isEqualTo(1);
+        fixture.loop.advance(LogSpiller.CHECK_INTERVAL.multipliedBy(2));
         restartWriter();
 
         assertThat(assignSlice(reused).getNextOffset()).isEqualTo(expectedOffset);
@@ -182,7 +184,7 @@ class KeptEncoderTest {
     private void logRow() {
         TableLayout layout = createLayout("table-1", "grams", "cents");
         assertThat(assignSlice(layout).tryAppend(0, row)).isEqualTo(AppendResult.APPENDED);
-        // The next round writes the open frame to the disk.
+        fixture.loop.advance(LogSpiller.CHECK_INTERVAL.multipliedBy(2));
         assertThat(assignSlice(layout).getNextOffset()).isEqualTo(1);
     }
 

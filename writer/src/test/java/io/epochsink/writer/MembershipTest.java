@@ -36,6 +36,22 @@ class MembershipTest {
         assertThat(owner.getLastJoin().getSequence()).isEqualTo(1);
     }
 
+    @Test
+    void writersThatJoinedAtDifferentTimesRepeatTheirJoinsTogether() {
+        for (int index = 0; index < 9; index++) {
+            fixture.loop.advance(Duration.ofMillis(100));
+            fixture.client.startWriter(ClientFixture.JOB_NAME, "other-" + index, assignment -> {});
+        }
+        List<Integer> joinCounts = new ArrayList<>();
+
+        for (int step = 0; step < 300; step++) {
+            fixture.loop.advance(Duration.ofMillis(10));
+            joinCounts.add(owner.getJoins().size());
+        }
+
+        assertThat(joinCounts).containsOnly(10, 20);
+    }
+
     /** RisingWave issue 26641. */
     @Test
     void handshakeSlowerThanTheJoinTimeoutLeavesOneSessionAndFewAttempts() {

@@ -261,6 +261,26 @@ class StagingGroupTest implements WriterListener {
                 .containsOnly(tuple(StagingStep.STAGING_STEP_UPLOADING, false));
     }
 
+    @Test
+    void uploadIsReportedAsThrottledForAtMostAMinute() {
+        fixture.isStoreThrottling = true;
+        fixture.stager = request -> {
+            fixture.stageRecords(request);
+            return new CompletableFuture<>();
+        };
+        alignAndAppend(true, 1, 1);
+
+        fixture.sendProgress(1, 1, 0);
+        fixture.loop.advance(Duration.ofSeconds(62));
+
+        List<Boolean> throttledFlags = owner.selectMessages(
+                WriterMessage::hasStagingStatus,
+                message -> message.getStagingStatus().getIsThrottled());
+        assertThat(throttledFlags).hasSize(62);
+        assertThat(throttledFlags.subList(0, 59)).containsOnly(true);
+        assertThat(throttledFlags.subList(60, 62)).containsOnly(false);
+    }
+
     @Override
     public void onAssigned(Assignment assignment) {
         peerAssignments.add(assignment);

@@ -70,13 +70,18 @@ final class FileGrouper {
 
     /** Every group has files of one partition, in the order of {@code files}. */
     List<List<LiveFile>> groupFiles(List<LiveFile> files, PartitionSpec spec) {
+        return splitByPartition(files, spec).stream()
+                .flatMap(this::groupPartition)
+                .toList();
+    }
+
+    static List<List<LiveFile>> splitByPartition(List<LiveFile> files, PartitionSpec spec) {
         StructLikeWrapper keys = StructLikeWrapper.forType(spec.partitionType());
         return files.stream()
                 .collect(Collectors.groupingBy(
                         live -> keys.copyFor(live.file().partition()), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
-                .flatMap(this::groupPartition)
                 .toList();
     }
 
@@ -119,7 +124,7 @@ final class FileGrouper {
 
     /** It decides for all files of a partition, because a merge of some would put their rows after later rows of the others. */
     private boolean needsMerge(List<LiveFile> staged) {
-        return task.getMergesLargeFiles() || LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
+        return LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
     }
 
     private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {

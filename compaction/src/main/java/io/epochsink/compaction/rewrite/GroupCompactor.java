@@ -1,6 +1,7 @@
 package io.epochsink.compaction.rewrite;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.epochsink.compaction.rewrite.columns.ColumnRewriter;
 import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.parquet.ForeignFileException;
@@ -20,7 +21,6 @@ import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.SortOrderParser;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,14 +39,14 @@ final class GroupCompactor implements AutoCloseable {
     /** A group that nearly needs the larger reservation anyway is large, so a second start would be costly. */
     private static final double MAX_SPECULATIVE_SHARE = 0.7;
 
+    /** Beyond this count, the merge of the runs and the largest column limit the speed. */
+    private static final int MAX_THREADS_PER_GROUP = 4;
+
+    private static final long MIN_BYTES_PER_THREAD = 16 << 20;
+
     private final ParquetMerger merger = new ParquetMerger();
-    private final ColumnRewriter rewriter = new ColumnRewriter();
 
-    // A stalled table can hold all read threads of the two above.
-    private final ParquetMerger spareMerger = new ParquetMerger();
-    private final ColumnRewriter spareRewriter = new ColumnRewriter();
-
-    private final StallDetector stalls;
+    private final ColumnRewriter rewriter;
     private final ExecutorService threads;
     private final MemoryBudget memory;
 
@@ -62,9 +62,9 @@ final class GroupCompactor implements AutoCloseable {
     }
 
     /** Calls on {@code threads} wait for other calls on them, so they must have no queue. */
-    GroupCompactor(ExecutorService threads, MemoryBudget memory, StallDetector stalls) {
-        this.stalls = stalls;
+    GroupCompactor(ExecutorService threads, MemoryBudget memory) {
         this.memory = memory;
+        rewriter = new ColumnRewriter(memory.getSlabs());
         this.threads = threads;
     }
 
@@ -93,12 +93,6 @@ final class GroupCompactor implements AutoCloseable {
     public void close() {
         merger.close();
         rewriter.close();
-        spareMerger.close();
-        spareRewriter.close();
-    }
-
-    private boolean usesSpareThreads(TaskContext context) {
-        return stalls.mayUseSpareResources(context.task(), StallDetector.STALL_TIMEOUT);
     }
 
     private Optional<Replacement> compactGroup(TaskContext context, List<LiveFile> group, DeletedRows deletes) {
@@ -114,7 +108,8 @@ final class GroupCompactor implements AutoCloseable {
         if (context.getInputSpec().isPartitioned()) {
             partition.withPartition(files.get(0).partition());
         }
-        if (purgedRowCount == 0 && CompactionStage.isMerge(context.task())) {
+        // In a concatenation, rows would lose the ids that they inherit from their files.
+        if (purgedRowCount == 0 && CompactionStage.isMerge(context.task()) && !context.hasRowLineage()) {
             try {
                 List<DataFile> merged = writeWithinBudget(
                         context,
@@ -129,19 +124,33 @@ final class GroupCompactor implements AutoCloseable {
                         e.getMessage());
             }
         }
-        OutputFormat format = createFormat(context);
+        OutputFormat format = context.createFormat();
+        int threadCount = selectThreadCount(context, group, format);
         List<DataFile> added = writeWithinBudget(
                 context,
                 group,
-                estimate -> estimate.estimateFinalRewriteBytes(format),
-                onDecodedBytes -> (usesSpareThreads(context) ? spareRewriter : rewriter)
-                        .rewriteFiles(
-                                context.storage(),
-                                inputs,
-                                format,
-                                createOutput(context, group, partition),
-                                onDecodedBytes));
+                estimate -> estimate.estimateFinalRewriteBytes(format, threadCount),
+                onDecodedBytes -> rewriter.rewriteFiles(
+                        inputs,
+                        format,
+                        createOutput(context, group, partition),
+                        new ColumnRewriter.Resources(
+                                context.storage(), context.task().getTable(), threadCount, onDecodedBytes)));
         return Optional.of(new Replacement(group, added, purgedRowCount));
+    }
+
+    /** Further threads shorten the life of the inputs, and need further memory. */
+    private int selectThreadCount(TaskContext context, List<LiveFile> group, OutputFormat format) {
+        MemoryEstimate estimate = new MemoryEstimate(context.columnCount(), group, Long.MAX_VALUE);
+        int threadCount = (int) Longs.min(
+                MAX_THREADS_PER_GROUP,
+                Runtime.getRuntime().availableProcessors(),
+                1 + LiveFile.sumBytes(group) / MIN_BYTES_PER_THREAD);
+        while (threadCount > 1
+                && !memory.isModerate(context.task(), estimate.estimateFinalRewriteBytes(format, threadCount))) {
+            threadCount--;
+        }
+        return threadCount;
     }
 
     /** {@code writer} passes the size of all data to its argument before it holds that data in memory. */
@@ -199,29 +208,22 @@ final class GroupCompactor implements AutoCloseable {
 
     private List<DataFile> concatenateFiles(
             TaskContext context, List<DataFile> files, DataFiles.Builder partition, LongConsumer onDecodedBytes) {
-        return (usesSpareThreads(context) ? spareMerger : merger)
-                        .mergeFiles(
-                                context.storage(),
-                                files.stream()
-                                        .map(file -> new ParquetMerger.Input(
-                                                file.location(), file.fileSizeInBytes(), file.recordCount()))
-                                        .toList(),
-                                context.schema(),
-                                context.task().getWritePropertiesMap(),
-                                () -> context.locations()
-                                        .createCompactedFileLocation(
-                                                context.task().getMaxBaseSequenceNumber()),
-                                onDecodedBytes)
-                        .stream()
-                        .map(output -> StagedFiles.toDataFile(partition, output.location(), output.description()))
-                        .toList();
-    }
-
-    private static OutputFormat createFormat(TaskContext context) {
-        return new OutputFormat(
-                context.schema(),
-                SortOrderParser.fromJson(context.schema(), context.task().getSortOrderJson()),
-                context.task().getWritePropertiesMap());
+        return merger
+                .mergeFiles(
+                        context.storage(),
+                        files.stream()
+                                .map(file -> new ParquetMerger.Input(
+                                        file.location(), file.fileSizeInBytes(), file.recordCount()))
+                                .toList(),
+                        context.schema(),
+                        context.task().getWritePropertiesMap(),
+                        () -> context.locations()
+                                .createCompactedFileLocation(context.task().getMaxBaseSequenceNumber()),
+                        context.task().getTable(),
+                        onDecodedBytes)
+                .stream()
+                .map(output -> StagedFiles.toDataFile(partition, output.location(), output.description()))
+                .toList();
     }
 
     /** Only a group that was packed by an estimate is split. Splitting another could reproduce its inputs for ever. */

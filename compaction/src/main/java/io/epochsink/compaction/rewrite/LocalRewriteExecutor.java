@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 public final class LocalRewriteExecutor implements RewriteExecutor {
     private static final int MAX_QUEUED_TASKS = 4_096;
     private static final int MAX_DEFAULT_THREAD_COUNT = 8;
+    private static final int MAX_STALLED_THREAD_COUNT = 512;
     private static final long STALL_CHECK_INTERVAL_MILLIS = 100;
     /** The rest of the heap is for commits, for the entries of input manifests, and for garbage. */
     private static final double HEAP_SHARE = 0.6;
@@ -77,14 +78,14 @@ public final class LocalRewriteExecutor implements RewriteExecutor {
         rewriter.close();
     }
 
-    /** A stalled task uses no CPU. One table has at most {@link #threadCount} tasks of each kind. */
+    /** A stalled task uses no CPU. */
     private void replaceStalledThreads() {
         resizePool(
                 firstLevelThreads,
-                threadCount + Math.min(threadCount, rewriter.countStalledTasks(/* isMerge= */ true)));
+                threadCount + Math.min(MAX_STALLED_THREAD_COUNT, rewriter.countStalledTasks(/* isMerge= */ true)));
         resizePool(
                 higherLevelThreads,
-                threadCount + Math.min(threadCount, rewriter.countStalledTasks(/* isMerge= */ false)));
+                threadCount + Math.min(MAX_STALLED_THREAD_COUNT, rewriter.countStalledTasks(/* isMerge= */ false)));
     }
 
     /** The core size must never exceed the maximum. */

@@ -1,6 +1,9 @@
 package io.epochsink.compaction.rewrite;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
+import io.epochsink.compaction.rewrite.columns.SlabPool;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.v1.RewriteTask;
 import java.time.Duration;
@@ -11,23 +14,29 @@ import java.util.function.Supplier;
 
 /**
  * The heap that the rewrites of one process may use. Reservations are granted in the order of their requests. Merges of new
- * files have a third of it to themselves, because other tasks hold their reservations for minutes. Thread-safe.
+ * files have a third of those to themselves, because other tasks hold their reservations for minutes. Thread-safe.
  */
 final class MemoryBudget {
     private static final int BYTES_PER_PERMIT = 1 << 20;
+
+    /** This share of the memory beyond {@link #MIN_RESERVABLE_BYTES} holds the runs of sorts, and is not reserved. */
+    private static final double SLAB_SHARE = 2.0 / 3;
+
+    private static final long MIN_RESERVABLE_BYTES = 1 << 30;
+    private static final int MIN_CONCURRENT_STEP_COUNT = 3;
 
     /** A slow response should not cause the use of memory beyond the budget. */
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
 
     private static final Duration STALL_CHECK_INTERVAL = Duration.ofMillis(200);
 
-    /** Beside a stalled table, other tables may exceed a share by this part of it. */
-    private static final int SPARE_DIVISOR = 4;
+    /** Beside a stalled table, other tables may exceed a share by this part of it. Each may hold at most what is still free, so a second stalled table leaves some. */
+    private static final int SPARE_DIVISOR = 3;
 
     private final class Share {
         final int capacity;
         private final Deque<Thread> waitingThreads = new ArrayDeque<>();
-        private int usedCount;
+        private final Multiset<String> permitsByTable = HashMultiset.create();
 
         Share(int capacity) {
             this.capacity = capacity;
@@ -39,34 +48,47 @@ final class MemoryBudget {
                 while (!canAcquire(task, permitCount)) {
                     wait(STALL_CHECK_INTERVAL.toMillis());
                 }
-                usedCount += permitCount;
+                permitsByTable.add(task.getTable(), permitCount);
             } finally {
                 waitingThreads.remove(Thread.currentThread());
                 notifyAll();
             }
         }
 
-        synchronized void releasePermits(int permitCount) {
-            usedCount -= permitCount;
+        synchronized void releasePermits(RewriteTask task, int permitCount) {
+            permitsByTable.remove(task.getTable(), permitCount);
             notifyAll();
         }
 
         private boolean canAcquire(RewriteTask task, int permitCount) {
-            long requiredCount = (long) usedCount + permitCount;
+            long requiredCount = (long) permitsByTable.size() + permitCount;
             return (requiredCount <= capacity && Thread.currentThread().equals(waitingThreads.peek()))
-                    || (requiredCount - capacity <= capacity / SPARE_DIVISOR
+                    || (requiredCount + permitsByTable.count(task.getTable()) - capacity <= capacity / SPARE_DIVISOR
                             && stalls.mayUseSpareResources(task, STALL_TIMEOUT));
         }
     }
 
     private final StallDetector stalls;
+    private final SlabPool slabs;
     private final Share mergeShare;
     private final Share otherShare;
 
     MemoryBudget(long totalBytes, StallDetector stalls) {
         this.stalls = stalls;
-        mergeShare = new Share(countPermits(totalBytes / 3));
-        otherShare = new Share(countPermits(totalBytes - totalBytes / 3));
+        long slabBytes = (long) (Math.max(0, totalBytes - MIN_RESERVABLE_BYTES) * SLAB_SHARE);
+        long reservableBytes = totalBytes - slabBytes;
+        slabs = new SlabPool(slabBytes);
+        mergeShare = new Share(countPermits(reservableBytes / 3));
+        otherShare = new Share(countPermits(reservableBytes - reservableBytes / 3));
+    }
+
+    SlabPool getSlabs() {
+        return slabs;
+    }
+
+    /** Returns whether several reservations of {@code reservedBytes} fit the share of {@code task}. */
+    boolean isModerate(RewriteTask task, long reservedBytes) {
+        return countPermits(reservedBytes) <= getShare(task).capacity / MIN_CONCURRENT_STEP_COUNT;
     }
 
     /**
@@ -76,7 +98,7 @@ final class MemoryBudget {
      * @throws CancellationException if the thread is interrupted
      */
     <T> T runReserved(RewriteTask task, long reservedBytes, Supplier<T> step) {
-        Share share = CompactionStage.isMerge(task) ? mergeShare : otherShare;
+        Share share = getShare(task);
         int permitCount = Math.min(share.capacity, countPermits(reservedBytes));
         try {
             share.acquirePermits(task, permitCount);
@@ -87,8 +109,12 @@ final class MemoryBudget {
         try {
             return step.get();
         } finally {
-            share.releasePermits(permitCount);
+            share.releasePermits(task, permitCount);
         }
+    }
+
+    private Share getShare(RewriteTask task) {
+        return CompactionStage.isMerge(task) ? mergeShare : otherShare;
     }
 
     private static int countPermits(long byteCount) {

@@ -17,7 +17,8 @@ import org.apache.iceberg.DeleteFile;
  * @param storedBytes the size of the input files
  * @param decodedBytes at least their uncompressed size
  */
-record MemoryEstimate(int columnCount, int fileCount, long rowCount, long storedBytes, long decodedBytes) {
+record MemoryEstimate(
+        int columnCount, int fileCount, long rowCount, long storedBytes, long maxFileBytes, long decodedBytes) {
     private static final long MIB = 1 << 20;
 
     /** The prefetched files and one compressed row group. */
@@ -34,8 +35,8 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
     private static final long CODEC_BYTES_PER_COLUMN = 32 << 10;
 
     private static final long MAX_PREFETCHED_FILE_BYTES = 16 * MIB;
-    /** One part in flight, the next, and a copy of the last. */
-    private static final long MAX_FINAL_UPLOAD_BYTES = 48 * MIB;
+    /** What a further encoding thread adds: buffers for compression, and larger batches. */
+    private static final long ENCODER_THREAD_BYTES = 12 * MIB;
     /** A growable buffer takes up to this many times the bytes of its content. */
     private static final long BUFFER_EXPANSION = 2;
     /** The same for a dictionary with its hash table. */
@@ -52,6 +53,7 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
                 group.size(),
                 group.stream().mapToLong(live -> live.file().recordCount()).sum(),
                 LiveFile.sumBytes(group),
+                group.stream().mapToLong(LiveFile::getSizeBytes).max().orElse(0),
                 decodedBytes);
     }
 
@@ -63,7 +65,7 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
                         MAX_PREFETCHED_FOOTER_BYTES);
     }
 
-    long estimateFinalRewriteBytes(OutputFormat format) {
+    long estimateFinalRewriteBytes(OutputFormat format, int threadCount) {
         // The writer holds the Bloom filters and the whole minimum and maximum of each row group until the file ends.
         long rowBytes = Math.min(
                 MAX_ROW_BYTES, Math.min(decodedBytes, storedBytes * HIGH_COMPRESSION_RATIO) / Math.max(1, rowCount));
@@ -73,17 +75,25 @@ record MemoryEstimate(int columnCount, int fileCount, long rowCount, long stored
                 + Math.min(
                         2 * storedBytes,
                         MAX_PREFETCHED_FILE_BYTES
-                                + 2 * Math.max(MAX_MERGED_ROW_GROUP_BYTES, format.getRowGroupBytes()));
+                                + 2
+                                        * Math.min(
+                                                maxFileBytes,
+                                                Math.max(MAX_MERGED_ROW_GROUP_BYTES, format.getRowGroupBytes())));
         long writeBytes = pageBytes
                 + (format.getBloomFilterBytes() + 2 * rowBytes) * (1 + storedBytes / format.getRowGroupBytes())
                 + Math.min(decodedBytes, format.getRowGroupBytes())
                 + DICTIONARY_EXPANSION
                         * Math.min(decodedBytes, format.getDictionaryMemoryBytes() / DICTIONARY_EXPANSION)
-                + Math.min(3 * storedBytes, MAX_FINAL_UPLOAD_BYTES);
-        long sortBytes = BUFFER_EXPANSION * Math.min(decodedBytes, ColumnRewriter.SORT_BUFFER_BYTES);
+                + Math.min(3 * storedBytes, ColumnRewriter.getUploadBytes(threadCount))
+                + (threadCount - 1) * ENCODER_THREAD_BYTES;
+        // Each thread has a buffer and a sorted copy of it. The merge uses the memory of at least two buffers.
+        long sortBytes = Math.max(2 * BUFFER_EXPANSION, (BUFFER_EXPANSION + 1) * threadCount)
+                * Math.min(decodedBytes, ColumnRewriter.SORT_BUFFER_BYTES);
         // A sort has read all inputs before it writes.
-        return columnCount * CODEC_BYTES_PER_COLUMN
-                + (format.getOrder().isSorted() ? sortBytes + Math.max(readBytes, writeBytes) : readBytes + writeBytes);
+        return threadCount * (columnCount * CODEC_BYTES_PER_COLUMN)
+                + (format.getOrder().isSorted()
+                        ? sortBytes + Math.max(threadCount * readBytes, writeBytes)
+                        : readBytes + writeBytes);
     }
 
     /** Returns the heap that is needed to find the rows that {@code deletes} name in {@code file}. */

@@ -37,10 +37,12 @@ final class OutputManifests {
         task = context.task();
     }
 
-    /** Puts {@code files} into a pending manifest of their own. */
-    void deferFiles(List<LiveFile> files) {
-        ManifestWriter<DataFile> writer = createWriter(CompactionStage.PENDING.getLevel());
-        files.forEach(file -> pendingWriters.put(file, writer));
+    /** Puts {@code files}, if there are any, into a manifest of their own. */
+    void deferFiles(List<LiveFile> files, int level) {
+        if (!files.isEmpty()) {
+            ManifestWriter<DataFile> writer = createWriter(level);
+            files.forEach(file -> pendingWriters.put(file, writer));
+        }
     }
 
     void replaceFiles(Replacement replacement) {
@@ -102,7 +104,8 @@ final class OutputManifests {
     }
 
     private ManifestWriter<DataFile> createWriter(int level) {
-        return Manifests.createWriter(context.getInputSpec(), context.createManifestFile(level));
+        return Manifests.createWriter(
+                context.getManifestFormatVersion(), context.getInputSpec(), context.createManifestFile(level));
     }
 
     private static ManifestInfo storeManifest(ManifestWriter<DataFile> writer) throws IOException {

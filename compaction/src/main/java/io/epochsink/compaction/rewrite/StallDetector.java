@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -19,46 +21,59 @@ import java.util.stream.Stream;
 final class StallDetector {
     static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
 
-    // Their sum leaves other tables some of the 512 connections.
-    private static final int MAX_MERGE_CALLS_PER_TABLE = 352;
-    private static final int MAX_OTHER_CALLS_PER_TABLE = 128;
+    /** A table and kind of task has at most as many calls as it leaves free, so each hung one takes at most half of the rest. */
+    private static final int MAX_CALL_COUNT = 480;
 
     private record Key(String table, boolean isMerge) {}
 
     /** The running tasks of one kind and table. */
     final class Activity {
         private final Key key;
-        private final Semaphore callPermits;
+        /** A call waits only while another of its activity is pending. */
+        private final Condition callEnded = lock.newCondition();
+
         private int taskCount;
         private int pendingCallCount;
         private long progressNanos;
 
         private Activity(Key key) {
             this.key = key;
-            callPermits = new Semaphore(key.isMerge() ? MAX_MERGE_CALLS_PER_TABLE : MAX_OTHER_CALLS_PER_TABLE, true);
         }
 
         <T> T runCall(Supplier<T> call) {
-            try {
-                callPermits.acquire();
-            } catch (InterruptedException e) {
-                Thread.currentThread().interrupt();
-                throw new CancellationException("Interrupted while waiting for the storage of table " + key.table());
-            }
-            synchronized (StallDetector.this) {
-                if (pendingCallCount++ == 0) {
-                    progressNanos = System.nanoTime();
-                }
-            }
+            startCall();
             try {
                 return call.get();
             } finally {
-                synchronized (StallDetector.this) {
-                    pendingCallCount--;
+                runLocked(this::endCall);
+            }
+        }
+
+        private void startCall() {
+            lock.lock();
+            try {
+                while (pendingCallCount > 0 && pendingCallCount >= MAX_CALL_COUNT - totalCallCount) {
+                    callEnded.await();
+                }
+                totalCallCount++;
+                if (pendingCallCount++ == 0) {
                     progressNanos = System.nanoTime();
                 }
-                callPermits.release();
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new CancellationException("Interrupted while waiting for the storage of table " + key.table());
+            } finally {
+                // Other activities may have freed further calls.
+                callEnded.signal();
+                lock.unlock();
             }
+        }
+
+        private void endCall() {
+            progressNanos = System.nanoTime();
+            totalCallCount--;
+            pendingCallCount--;
+            callEnded.signal();
         }
 
         void runAction(Runnable action) {
@@ -69,39 +84,57 @@ final class StallDetector {
         }
     }
 
+    private final Lock lock = new ReentrantLock();
     private final Map<Key, Activity> activities = new HashMap<>();
+    private int totalCallCount;
 
     /** Runs {@code execution} with a view of {@code storage} whose calls are tracked. */
     <T> T trackTask(RewriteTask task, ObjectStorage storage, Function<ObjectStorage, T> execution) {
-        Activity activity;
-        synchronized (this) {
-            activity = activities.computeIfAbsent(
+        Activity activity = computeLocked(() -> {
+            Activity existing = activities.computeIfAbsent(
                     new Key(task.getTable(), CompactionStage.isMerge(task)), key -> new Activity(key));
-            activity.taskCount++;
-        }
+            existing.taskCount++;
+            return existing;
+        });
         try {
             return execution.apply(new TrackedStorage(storage, activity));
         } finally {
-            synchronized (this) {
+            runLocked(() -> {
                 if (--activity.taskCount == 0) {
                     activities.remove(activity.key);
                 }
-            }
+            });
         }
     }
 
-    synchronized int countStalledTasks(boolean isMerge) {
-        return streamStalled(isMerge, STALL_TIMEOUT)
+    int countStalledTasks(boolean isMerge) {
+        return computeLocked(() -> streamStalled(isMerge, STALL_TIMEOUT)
                 .mapToInt(activity -> activity.taskCount)
-                .sum();
+                .sum());
     }
 
     /** Returns whether, for the kind of {@code task}, another table has been stalled for {@code timeout} and its own has not. */
-    synchronized boolean mayUseSpareResources(RewriteTask task, Duration timeout) {
+    boolean mayUseSpareResources(RewriteTask task, Duration timeout) {
         boolean isMerge = CompactionStage.isMerge(task);
-        return streamStalled(isMerge, timeout).findAny().isPresent()
+        return computeLocked(() -> streamStalled(isMerge, timeout).findAny().isPresent()
                 && streamStalled(isMerge, STALL_TIMEOUT)
-                        .noneMatch(activity -> activity.key.table().equals(task.getTable()));
+                        .noneMatch(activity -> activity.key.table().equals(task.getTable())));
+    }
+
+    private <T> T computeLocked(Supplier<T> function) {
+        lock.lock();
+        try {
+            return function.get();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void runLocked(Runnable action) {
+        var unused = computeLocked(() -> {
+            action.run();
+            return true;
+        });
     }
 
     private Stream<Activity> streamStalled(boolean isMerge, Duration timeout) {

@@ -52,6 +52,12 @@ record TrackedStorage(ObjectStorage storage, StallDetector.Activity activity) im
             }
 
             @Override
+            public Runnable preparePart(byte[] content) {
+                Runnable write = activity.runCall(() -> upload.preparePart(content));
+                return () -> activity.runAction(write);
+            }
+
+            @Override
             public void completeUpload() {
                 activity.runAction(upload::completeUpload);
             }

@@ -88,9 +88,6 @@ class FileGrouperTest {
                 .build();
         assertThat(groupSizes(merge, LiveFile.Encoding.PLAIN, 600_000, 600_001, 1_000, 1_001))
                 .isEmpty();
-        assertThat(groupSizes(
-                        merge.toBuilder().setMergesLargeFiles(true).build(), LiveFile.Encoding.PLAIN, 600_000, 600_001))
-                .hasSize(1);
         assertThat(groupSizes(merge, LiveFile.Encoding.PLAIN, 400_000, 400_001, 1_000, 1_001))
                 .containsExactly(List.of(400_000L, 400_001L, 1_000L, 1_001L));
     }

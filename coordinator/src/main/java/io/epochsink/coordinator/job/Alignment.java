@@ -99,7 +99,10 @@ final class Alignment implements Phase {
     public Outcome advanceState() {
         JobState job = context.getJob();
         if (job.getRound().getNumber() < round.getNumber()) {
-            context.proposeRecord(round, CoordinatorRecord.newBuilder().setOpenRound(opening));
+            // New slices end a round, so those that the previous round left are recorded before this one opens.
+            if (!membership.discoveredSlices.proposeSlices(round)) {
+                context.proposeRecord(round, CoordinatorRecord.newBuilder().setOpenRound(opening));
+            }
             return new Stay();
         }
         if (!job.getRound().equals(round) || job.getRoundStatus() == RoundStatus.ROUND_STATUS_ENDED) {

@@ -32,9 +32,11 @@ import io.epochsink.protocol.v1.SchemaRequest;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.protocol.v1.WriterMessage;
+import io.epochsink.runtime.Alarm;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,6 +114,11 @@ public final class JobCoordinator {
     /** Sets what receives each epoch that is about to be prepared, although it may never be. */
     public void setEncodedEpochListener(Consumer<PreparedEpoch> listener) {
         epochs.setEncodedEpochListener(listener);
+    }
+
+    /** An epoch closes only if {@code permit} is true. Otherwise that wakes the given alarm later. */
+    public void setClosePermit(Predicate<Alarm> permit) {
+        epochs.setClosePermit(permit);
     }
 
     public void onMessage(WriterStream stream, WriterMessage message) {

@@ -32,6 +32,7 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterStatus;
+import io.epochsink.table.api.KeyHistories;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -156,6 +157,7 @@ public final class RunningRound implements Phase {
         MemberGroup group = getGroup(session);
         if (status.getEpoch() == group.getReportedEpoch() + 1) {
             group.recordStatus(status, context.loop.getNanoTime());
+            context.alarm.wakeNow();
         }
     }
 
@@ -247,6 +249,9 @@ public final class RunningRound implements Phase {
                 .setSpec(alignedJob.getSpec())
                 .setLayout(alignedJob.getLayout())
                 .addAllSlices(alignedJob.getSlicesList());
+        if (alignedJob.getSpec().hasDeduplication()) {
+            align.setKeyDirectory(KeyHistories.getDirectory(alignedJob, alignedJob.getCommitted()));
+        }
         members.forEach(member -> align.addAssignments(member.createAssignment()));
         stream.send(context.newMessage().setAlign(align).build());
     }

@@ -14,13 +14,16 @@ import io.epochsink.coordinator.pool.PoolStatus;
 import io.epochsink.coordinator.pool.Pools;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.DeadLetterDrains;
+import io.epochsink.coordinator.state.JobIndex;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.coordinator.table.CatalogScheduler;
 import io.epochsink.coordinator.table.TableCommitter;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -53,8 +56,10 @@ public final class CoordinatorNode {
     private final StoreAccessMonitor storeAccessMonitor;
     private final WriterAccessMonitor writerAccessMonitor;
     private final ReportMemory reportMemory;
+    private final CatalogScheduler catalogScheduler;
     private final FailureTimes failureTimes = new FailureTimes();
     private final TermSupervisor<Pools> pools;
+    private final JobIndex index = new JobIndex();
     private final CurrentJobs currentJobs = new CurrentJobs();
     private final Queue<String> timedOutProcessIds = EvictingQueue.create(MAX_TIMED_OUT_PROCESS_COUNT);
     private final Set<NodeStream> streams = new LinkedHashSet<>();
@@ -71,6 +76,7 @@ public final class CoordinatorNode {
         this.environment = environment;
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
         reportMemory = new ReportMemory(environment.settings().job().reportMemoryBytes());
+        catalogScheduler = new CatalogScheduler(environment.loop());
         storeAccessMonitor = new StoreAccessMonitor(nodeId, incarnation, environment);
         writerAccessMonitor = new WriterAccessMonitor(nodeId, incarnation, environment, job -> (int)
                 streams.stream().filter(stream -> stream.offersWriters(job)).count());
@@ -89,30 +95,34 @@ public final class CoordinatorNode {
                 nodeId,
                 state.getLastTerm(),
                 routing.state().getLastTerm());
-        currentJobs.onClusterState(state);
+        JobIndex.Change change = index.updateState(state);
+        currentJobs.onClusterState(state, change);
         failureTimes.onClusterState(state);
         new DeletionRecorder(incarnation, environment.loop(), environment.warehouse())
                 .recordDeletions(routing.state(), state);
-        SortedMap<String, List<JobState>> jobsByTable = Jobs.groupByTable(state);
-        DeadLetterDrains.listCommittedTables(state).forEach(table -> jobsByTable.putIfAbsent(table, List.of()));
-        for (String job : List.copyOf(coordinators.keySet())) {
-            if (!state.containsJobs(job)) {
-                closeCoordinator(job);
-            }
-        }
-        for (String table : List.copyOf(committers.keySet())) {
-            if (!jobsByTable.containsKey(table)) {
+        change.removedJobs().forEach(this::closeCoordinator);
+        Set<String> tablesWithPendingWork = DeadLetterDrains.listTablesWithPendingWork(state);
+        change.jobsByTable().forEach((table, jobs) -> {
+            if (index.listJobs(table).isEmpty()
+                    && !tablesWithPendingWork.contains(table)
+                    && !state.containsTables(table)) {
                 closeCommitter(table);
+            } else {
+                updateCommitter(table, DeadLetterDrains.getTableOwner(state, table));
             }
-        }
-        jobsByTable.forEach((table, jobs) -> {
-            updateCommitter(state, table, DeadLetterDrains.getTableOwner(state, table), jobs);
-            jobs.forEach(job -> updateCoordinator(state, job, jobs));
+            jobs.forEach(this::updateCoordinator);
+            if (jobs.stream().anyMatch(this::hasNewCommit)) {
+                catalogScheduler.recordCommit(table);
+            }
         });
-        updatePools(current -> current.onClusterState(state));
+        if (change.isProgressOnly()) {
+            pools.runTask(current -> current.onJobProgress(change.listJobs()));
+        } else {
+            updatePools(current -> current.onClusterState(index.getState()));
+        }
         storeAccessMonitor.onClusterState(state);
         writerAccessMonitor.onClusterState(state);
-        environment.observer().onClusterState(state);
+        environment.observer().onClusterState(state, change.isProgressOnly());
         Routing previous = routing;
         routing = new Routing(state);
         routing.announceChanges(previous, streams);
@@ -138,6 +148,14 @@ public final class CoordinatorNode {
         return streams.size();
     }
 
+    public List<String> listOwnedJobs() {
+        return List.copyOf(coordinators.keySet());
+    }
+
+    public List<String> listOwnedTables() {
+        return List.copyOf(committers.keySet());
+    }
+
     /** Returns the job's status, or empty if this node does not own the job. */
     public Optional<JobStatus> getJobStatus(String job) {
         return Optional.ofNullable(coordinators.get(job)).map(supervisor -> {
@@ -158,6 +176,13 @@ public final class CoordinatorNode {
                         .ifPresent(blocker -> Blockers.replaceBlockers(status, blocker));
             }
             JobState state = routing.state().getJobsOrThrow(job);
+            if (Jobs.isRunnable(state)
+                    && catalogScheduler.isWaiting(state.getSpec().getTable())) {
+                Blockers.appendBlocker(
+                        status,
+                        BlockerCause.CATALOG.createBlocker(
+                                "The catalog throttles commit calls (HTTP 429 or 503), and the tables that have waited longer commit first"));
+            }
             if (Jobs.isRunnable(state) && Jobs.getSliceCount(state) == 0) {
                 // Such a job closes no epoch, so no report has the error.
                 pools.runTask(current -> current.findProcessError(state.getSpec())
@@ -187,6 +212,20 @@ public final class CoordinatorNode {
         });
     }
 
+    /** Returns the writer processes that are connected to this node. */
+    public ProcessList listProcesses(boolean includesPools) {
+        ProcessList.Builder list = ProcessList.newBuilder();
+        streams.stream()
+                .map(NodeStream::getRelease)
+                .filter(release -> !release.isEmpty())
+                .forEach(release ->
+                        list.putWriterProcessCounts(release, list.getWriterProcessCountsOrDefault(release, 0) + 1));
+        if (includesPools) {
+            pools.queryMachine(Pools::listOverviews).ifPresent(list::addAllPools);
+        }
+        return list.build();
+    }
+
     public List<PoolStatus> listPoolStatuses() {
         return pools.queryMachine(Pools::listStatuses).orElse(List.of());
     }
@@ -195,6 +234,7 @@ public final class CoordinatorNode {
     public void close() {
         closed = true;
         heartbeatAlarm.close();
+        catalogScheduler.close();
         storeAccessMonitor.close();
         writerAccessMonitor.close();
         pools.close();
@@ -243,7 +283,16 @@ public final class CoordinatorNode {
                 .forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
     }
 
-    private void updateCoordinator(ClusterState state, JobState job, List<JobState> tableJobs) {
+    private boolean hasNewCommit(JobState job) {
+        return job.getCommitted().getEpoch()
+                > routing.state()
+                        .getJobsOrDefault(job.getSpec().getName(), job)
+                        .getCommitted()
+                        .getEpoch();
+    }
+
+    /** The callbacks read the state from the index, because those of an idle job would otherwise retain an old one. */
+    private void updateCoordinator(JobState job) {
         String name = job.getSpec().getName();
         if (!isOwner(job.getOwner())) {
             closeCoordinator(name);
@@ -260,25 +309,32 @@ public final class CoordinatorNode {
                 .onGrant(new TermSupervisor.Grant<>(
                         job.getOwner().getTerm(),
                         /* canEndTerm= */ true,
-                        loop -> createCoordinator(loop, state, job),
+                        loop -> createCoordinator(loop, job),
                         coordinator -> {
-                            coordinator.setStateVersion(state.getFormatVersion());
+                            List<JobState> tableJobs =
+                                    index.listJobs(job.getSpec().getTable());
+                            coordinator.setStateVersion(index.getState().getFormatVersion());
                             coordinator.onTableJobs(tableJobs);
                             coordinator.onJobState(job, tableJobs.size() > 1);
                         }));
     }
 
     /** The committer of a table with one job runs on that job's node, so it can hear of an epoch before the log does. */
-    private JobCoordinator createCoordinator(EventLoop loop, ClusterState state, JobState job) {
+    private JobCoordinator createCoordinator(EventLoop loop, JobState job) {
         JobCoordinator coordinator = new JobCoordinator(
-                environment.createJobEnvironment(loop, reportMemory, failureTimes), state.getClusterUuid(), job);
+                environment.createJobEnvironment(loop, reportMemory, failureTimes),
+                index.getState().getClusterUuid(),
+                job);
         coordinator.setEncodedEpochListener(
                 epoch -> Optional.ofNullable(committers.get(job.getSpec().getTable()))
                         .ifPresent(supervisor -> supervisor.runTask(committer -> committer.onEpochEncoded(epoch))));
+        String table = job.getSpec().getTable();
+        coordinator.setClosePermit(
+                alarm -> index.listJobs(table).size() > 1 || catalogScheduler.checkPermit(table, alarm));
         return coordinator;
     }
 
-    private void updateCommitter(ClusterState state, String table, Ownership owner, List<JobState> jobs) {
+    private void updateCommitter(String table, Ownership owner) {
         if (!isOwner(owner)) {
             closeCommitter(table);
             return;
@@ -290,19 +346,24 @@ public final class CoordinatorNode {
                                 "committer of table " + table, environment, TableCommitter::close, () -> {}))
                 .onGrant(new TermSupervisor.Grant<>(
                         owner.getTerm(),
-                        state.containsTables(table),
+                        index.getState().containsTables(table),
                         loop -> new TableCommitter(
-                                environment.createCommitEnvironment(loop, currentJobs), table, owner.getTerm()),
+                                environment.createCommitEnvironment(loop, currentJobs, catalogScheduler),
+                                table,
+                                owner.getTerm()),
                         committer -> {
-                            committer.onJobStates(jobs);
-                            committer.onClusterState(state);
+                            committer.onJobStates(index.listJobs(table));
+                            committer.onClusterState(index.getState());
                         }));
     }
 
     /** Placement has no term: after a failure it starts empty, and the next offers restore it. */
     private void updatePools(Consumer<Pools> update) {
         pools.onGrant(new TermSupervisor.Grant<>(
-                0, /* canEndTerm= */ false, loop -> new Pools(loop, environment.log(), this::isOwner), update));
+                0,
+                /* canEndTerm= */ false,
+                loop -> new Pools(loop, environment.log(), this::isOwner, environment.warehouse()::probeUpload),
+                update));
     }
 
     /** Makes every writer of {@code job} join again. */
@@ -319,6 +380,7 @@ public final class CoordinatorNode {
     }
 
     private void closeCommitter(String table) {
+        catalogScheduler.removeTable(table);
         Optional.ofNullable(committers.remove(table)).ifPresent(TermSupervisor::close);
     }
 

@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.node;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.JobIndex;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
@@ -15,14 +16,15 @@ final class CurrentJobs {
     private final Set<String> names = new HashSet<>();
     private ClusterState previous = ClusterTransitions.INITIAL_STATE;
 
-    void onClusterState(ClusterState state) {
+    void onClusterState(ClusterState state, JobIndex.Change change) {
         boolean hasNewNode = state.getNodesMap().values().stream()
                 .anyMatch(node -> !ClusterTransitions.isLive(previous, node.getId(), node.getIncarnation()));
         if (hasNewNode) {
             names.clear();
         } else {
-            names.retainAll(state.getJobsMap().keySet());
-            state.getJobsMap().forEach((name, job) -> {
+            change.removedJobs().forEach(names::remove);
+            change.listJobs().forEach(job -> {
+                String name = job.getSpec().getName();
                 if (hasAdvanced(previous.getJobsOrDefault(name, JobState.getDefaultInstance()), job)) {
                     names.add(name);
                 }

@@ -4,6 +4,7 @@ import io.epochsink.coordinator.job.budget.ReportMemory;
 import io.epochsink.coordinator.job.context.FailureTimes;
 import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.coordinator.table.CatalogScheduler;
 import io.epochsink.coordinator.table.CommitEnvironment;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.Warehouse;
@@ -15,7 +16,9 @@ public record NodeEnvironment(
         return new JobEnvironment(jobLoop, log, warehouse, settings.job(), observer, reportMemory, failureTimes);
     }
 
-    CommitEnvironment createCommitEnvironment(EventLoop tableLoop, CurrentJobs currentJobs) {
-        return new CommitEnvironment(tableLoop, log, warehouse, settings.commit(), observer, currentJobs::containsJob);
+    CommitEnvironment createCommitEnvironment(
+            EventLoop tableLoop, CurrentJobs currentJobs, CatalogScheduler catalogScheduler) {
+        return new CommitEnvironment(
+                tableLoop, log, warehouse, settings.commit(), observer, currentJobs::containsJob, catalogScheduler);
     }
 }

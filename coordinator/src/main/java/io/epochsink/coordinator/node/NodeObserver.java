@@ -12,5 +12,5 @@ public interface NodeObserver extends JobObserver, CommitObserver {
     default void onSessionTimeout() {}
 
     /** The node has taken {@code state}, and has closed the coordinators and committers that it lacks. */
-    default void onClusterState(ClusterState state) {}
+    default void onClusterState(ClusterState state, boolean isProgressOnly) {}
 }

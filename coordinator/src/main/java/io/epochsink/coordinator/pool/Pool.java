@@ -1,14 +1,18 @@
 package io.epochsink.coordinator.pool;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Proposer;
 import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.coordinator.state.SlowProcessPolicy;
+import io.epochsink.coordinator.state.UploadCheck;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.protocol.v1.PoolOverview;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
@@ -19,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +48,7 @@ final class Pool {
     private final String name;
     private final EventLoop loop;
     private final ReplicatedLog log;
+    private final Function<JobState, CompletableFuture<Void>> uploadProbe;
     private final Alarm alarm;
 
     /** In the order of arrival. */
@@ -49,6 +56,9 @@ final class Pool {
 
     private final Map<String, PoolJob> jobs = new TreeMap<>();
     private final Map<String, Proposer> proposersByJob = new HashMap<>();
+    private final Map<String, UploadCheck> uploadChecksByTable = new HashMap<>();
+
+    private final SlowProcessPolicy<PoolProcess.Key> slowProcesses = new SlowProcessPolicy<>();
     private boolean placing;
     private long rank;
     private long firstArrivalNanos;
@@ -56,7 +66,8 @@ final class Pool {
     private long lastPassNanos;
     private long lastSampleNanos;
 
-    Pool(String name, EventLoop loop, ReplicatedLog log) {
+    Pool(String name, EventLoop loop, ReplicatedLog log, Function<JobState, CompletableFuture<Void>> uploadProbe) {
+        this.uploadProbe = uploadProbe;
         this.name = name;
         this.loop = loop;
         this.log = log;
@@ -92,8 +103,18 @@ final class Pool {
         }
         if (changed) {
             proposersByJob.keySet().retainAll(jobs.keySet());
+            uploadChecksByTable
+                    .keySet()
+                    .retainAll(
+                            states.stream().map(job -> job.getSpec().getTable()).collect(Collectors.toSet()));
             alarm.wakeNow();
         }
+    }
+
+    /** Takes a later state of one of the pool's jobs, with the same spec. */
+    void onJobProgress(JobState state) {
+        Optional.ofNullable(jobs.get(state.getSpec().getName()))
+                .ifPresent(job -> job.setState(state, loop.getNanoTime()));
     }
 
     /**
@@ -167,6 +188,10 @@ final class Pool {
         return processes.isEmpty() && jobs.isEmpty();
     }
 
+    PoolOverview createOverview() {
+        return PoolOverviews.createOverview(getStatus(), processes.values());
+    }
+
     PoolStatus getStatus() {
         List<PoolProcess> usable = processes.values().stream()
                 .filter(process -> jobs.isEmpty() || jobs.keySet().stream().anyMatch(process.stream::canWriteJob))
@@ -199,7 +224,8 @@ final class Pool {
             lastSampleNanos = lastPassNanos;
             alarm.wakeAt(lastSampleNanos + SAMPLE_INTERVAL.toNanos());
             jobs.values().forEach(job -> job.sampleLoad(lastSampleNanos));
-            planner.moveWriters();
+            markSlowProcesses();
+            planner.moveWriters(this::checkStoreWritable);
         }
         planner.placeWriters();
         Set<String> startingJobs = processes.values().stream()
@@ -212,6 +238,27 @@ final class Pool {
         jobs.values().stream()
                 .filter(job -> job.needsRescale() && !startingJobs.contains(job.name))
                 .forEach(this::proposeRescale);
+    }
+
+    private void markSlowProcesses() {
+        slowProcesses.recordObservations(
+                Maps.transformValues(processes, process -> process.pausedFraction), lastSampleNanos);
+        for (PoolProcess process : processes.values()) {
+            if (process.isSlow != slowProcesses.isSlow(process.key)) {
+                process.isSlow = !process.isSlow;
+                LOG.warn(
+                        "Process {} of pool {} {}",
+                        process.name,
+                        name,
+                        process.isSlow ? "stays slower than its peers, and gives up its writers" : "is no longer slow");
+            }
+        }
+    }
+
+    private boolean checkStoreWritable(JobState job) {
+        return uploadChecksByTable
+                .computeIfAbsent(job.getSpec().getTable(), table -> new UploadCheck(loop, alarm))
+                .checkStoreWritable(() -> uploadProbe.apply(job));
     }
 
     private void proposeRescale(PoolJob job) {

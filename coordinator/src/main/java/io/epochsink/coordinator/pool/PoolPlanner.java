@@ -5,7 +5,11 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.JobState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,11 +87,24 @@ final class PoolPlanner {
         jobs.values().forEach(job -> job.hasLostWriters &= countMissingWriters(job) > 0);
     }
 
-    /** Moves writers that are running: away from processes that are overloaded or fail, and onto fewer processes. */
-    void moveWriters() {
-        jobs.values().forEach(this::evictFailingProcesses);
+    /** Moves writers that are running: away from processes that are overloaded, slow or fail, and onto fewer processes.
+     * {@code isStoreWritable} says whether this node can upload a job's files. */
+    void moveWriters(Predicate<JobState> isStoreWritable) {
+        Map<PoolJob, List<PoolProcess>> failingByJob =
+                Maps.toMap(jobs.values(), job -> job.listFailingProcesses(nowNanos));
+        boolean isCoordinatorAtFault = isCoordinatorAtFault(failingByJob);
+        failingByJob.forEach((job, failing) -> {
+            boolean isStoreAtFault = failing.stream().anyMatch(process -> process.hasErrorBeyondSource(job.name))
+                    && !isStoreWritable.test(job.getState());
+            evictFailingProcesses(
+                    job,
+                    failing.stream()
+                            .filter(process -> !isCoordinatorAtFault || process.hasError(job.name))
+                            .toList(),
+                    isStoreAtFault);
+        });
         processes.stream()
-                .filter(process -> process.isOverloadedFor(OVERLOAD_DELAY, nowNanos))
+                .filter(process -> process.isSlow || process.isOverloadedFor(OVERLOAD_DELAY, nowNanos))
                 .forEach(this::reduceLoad);
         jobs.values().stream()
                 .filter(job -> job.processes.size() > 1
@@ -95,13 +113,25 @@ final class PoolPlanner {
                 .forEach(this::mergeShares);
     }
 
-    /** Writers keep their logs while every other process has an error too, as in an outage of the store. */
-    private void evictFailingProcesses(PoolJob job) {
-        List<PoolProcess> evicted = job.relocations.selectEvictions(job.listFailingProcesses(nowNanos), nowNanos);
+    /** Returns whether several jobs lack members or commits on most processes, none of which reports an error for them. */
+    private boolean isCoordinatorAtFault(Map<PoolJob, List<PoolProcess>> failingByJob) {
+        SetMultimap<PoolJob, PoolProcess> waiting = HashMultimap.create();
+        failingByJob.forEach((job, failing) -> failing.stream()
+                .filter(process -> !process.hasError(job.name))
+                .forEach(process -> waiting.put(job, process)));
+        return waiting.keySet().size() > 1 && 2 * Set.copyOf(waiting.values()).size() > processes.size();
+    }
+
+    /** Writers keep their logs while the store fails, or every other process has an error too. */
+    private void evictFailingProcesses(PoolJob job, List<PoolProcess> failing, boolean isStoreAtFault) {
+        List<PoolProcess> evicted = job.relocations.selectEvictions(failing, nowNanos);
+        if (isStoreAtFault) {
+            return;
+        }
         if (!canEvict(job, evicted)) {
             // The processes without an error may only be waiting for the others, as with min_writers.
             evicted = evicted.stream()
-                    .filter(process -> !process.getShare(job.name).getError().isEmpty())
+                    .filter(process -> process.hasError(job.name))
                     .toList();
             if (!canEvict(job, evicted)) {
                 return;
@@ -166,15 +196,17 @@ final class PoolPlanner {
     /** Moves the largest shares first, because each job that is touched has a round. */
     private void reduceLoad(PoolProcess source) {
         List<PoolJob> candidates = listJobs(source).stream()
-                .filter(job -> job.isSettled(nowNanos))
+                .filter(job -> source.isSlow || job.isSettled(nowNanos))
                 .sorted(Comparator.comparingDouble(job -> -getShareCores(job, source)))
                 .toList();
         for (PoolJob job : candidates) {
             double writerCores = getWriterCores(job, source);
-            while (source.plannedCores > TARGET_UTILIZATION * source.capacityCores) {
+            while (source.getPlannedCount(job.name) > 0 && (source.isSlow || getSpareCores(source) < 0)) {
                 // A saturated process needs more than was measured, so it is taken well below the target.
                 double excessCores = source.plannedCores - MERGE_UTILIZATION * source.capacityCores;
-                int count = Math.min(source.getPlannedCount(job.name), (int) Math.ceil(excessCores / writerCores));
+                int count = source.isSlow
+                        ? source.getPlannedCount(job.name)
+                        : Math.min(source.getPlannedCount(job.name), (int) Math.ceil(excessCores / writerCores));
                 PoolProcess target = selectTarget(job, count * writerCores, source);
                 if (target == null
                         || isSuspect(target, job)
@@ -240,6 +272,7 @@ final class PoolPlanner {
                         job.relocations.getEvictionAgeNanos(left, nowNanos))
                 .compareFalseFirst(left.hasError(), right.hasError())
                 .compareFalseFirst(left.hasErrorBeyondSources(), right.hasErrorBeyondSources())
+                .compareFalseFirst(left.isSlow, right.isSlow)
                 .compareTrueFirst(getSpareCores(left) >= cores, getSpareCores(right) >= cores);
         if (order.result() == 0 && getSpareCores(left) >= cores && !left.zone.equals(right.zone)) {
             order = order.compareFalseFirst(usedZones.contains(left.zone), usedZones.contains(right.zone))
@@ -289,7 +322,8 @@ final class PoolPlanner {
     }
 
     private static boolean isSuspect(PoolProcess process, PoolJob job) {
-        return !process.getShare(job.name).getError().isEmpty()
+        return process.isSlow
+                || process.hasError(job.name)
                 || (job.relocations.isAvoided(process) && process.getPlannedCount(job.name) == 0);
     }
 

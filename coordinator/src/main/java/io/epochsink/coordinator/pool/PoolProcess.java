@@ -31,6 +31,10 @@ final class PoolProcess {
     final Map<String, Integer> plannedCounts = new TreeMap<>();
 
     double capacityCores;
+    float pausedFraction;
+
+    /** Whether the process stays slower than its peers. {@link Pool} maintains it. */
+    boolean isSlow;
 
     /** The load with {@link #plannedCounts}. {@link PoolPlanner} maintains it. */
     double plannedCores;
@@ -57,6 +61,7 @@ final class PoolProcess {
 
     void acceptOffer(PoolOffer offer, long nowNanos) {
         capacityCores = offer.getCapacityCores();
+        pausedFraction = offer.getPausedFraction();
         shares = new TreeMap<>();
         offer.getSharesList().forEach(share -> shares.put(share.getJob(), share));
         measuredCores =
@@ -109,7 +114,15 @@ final class PoolProcess {
         return hasError;
     }
 
-    /** Like {@link #hasError}, and one of the errors is not that of a source. */
+    boolean hasError(String job) {
+        return !getShare(job).getError().isEmpty();
+    }
+
+    boolean hasErrorBeyondSource(String job) {
+        return hasError(job) && !getShare(job).getIsSourceError();
+    }
+
+    /** Like {@link #hasError()}, and one of the errors is not that of a source. */
     boolean hasErrorBeyondSources() {
         return hasErrorBeyondSources;
     }

@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PoolOffer;
+import io.epochsink.protocol.v1.PoolOverview;
 import io.epochsink.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,6 +35,7 @@ public final class Pools {
     private final EventLoop loop;
     private final ReplicatedLog log;
     private final Predicate<Ownership> isLocalOwner;
+    private final Function<JobState, CompletableFuture<Void>> uploadProbe;
     private final SortedMap<String, Pool> pools = new TreeMap<>();
     private final Map<PoolStream, Identity> identities = new HashMap<>();
 
@@ -39,7 +43,13 @@ public final class Pools {
 
     private @Nullable ClusterState state;
 
-    public Pools(EventLoop loop, ReplicatedLog log, Predicate<Ownership> isLocalOwner) {
+    /** {@code uploadProbe} stores an empty object in the directories of a job's table. */
+    public Pools(
+            EventLoop loop,
+            ReplicatedLog log,
+            Predicate<Ownership> isLocalOwner,
+            Function<JobState, CompletableFuture<Void>> uploadProbe) {
+        this.uploadProbe = uploadProbe;
         this.loop = loop;
         this.log = log;
         this.isLocalOwner = isLocalOwner;
@@ -58,6 +68,12 @@ public final class Pools {
                     jobs, jobs.isEmpty() || isLocalOwner.test(jobs.get(0).getOwner()), state.getLastTerm());
         });
         pools.values().removeIf(Pool::isEmpty);
+    }
+
+    /** Replaces {@link #onClusterState} for a state in which only {@code jobs} differ, and not in their specs or owners. */
+    public void onJobProgress(List<JobState> jobs) {
+        jobs.forEach(job ->
+                Optional.ofNullable(pools.get(job.getSpec().getPool())).ifPresent(pool -> pool.onJobProgress(job)));
     }
 
     /** Takes a process's offer, and returns why it is refused, if it is. */
@@ -99,6 +115,10 @@ public final class Pools {
         return Optional.ofNullable(pools.get(job.getPool())).flatMap(pool -> pool.findProcessError(job.getName()));
     }
 
+    public List<PoolOverview> listOverviews() {
+        return pools.values().stream().map(Pool::createOverview).toList();
+    }
+
     public List<PoolStatus> listStatuses() {
         return pools.values().stream().map(Pool::getStatus).toList();
     }
@@ -106,7 +126,7 @@ public final class Pools {
     @CanIgnoreReturnValue
     private Pool getOrCreatePool(String name) {
         return pools.computeIfAbsent(name, key -> {
-            Pool pool = new Pool(name, loop, log);
+            Pool pool = new Pool(name, loop, log, uploadProbe);
             if (state != null) {
                 pool.onJobStates(List.of(), true, state.getLastTerm());
             }

@@ -2,9 +2,9 @@ package io.epochsink.coordinator.raft;
 
 import com.google.common.base.Throwables;
 import com.google.common.io.MoreFiles;
+import io.epochsink.coordinator.state.BatchTransition;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.FormatVersions;
-import io.epochsink.coordinator.state.Transition;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
@@ -106,9 +106,11 @@ final class ClusterStateMachine extends BaseStateMachine {
     public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
         LogEntryProto entry = transaction.getLogEntry();
         LeaderReply.Builder reply = LeaderReply.newBuilder().setLogIndex(entry.getIndex());
+        BatchTransition batch = new BatchTransition(state);
         for (LogRecord record : decodeEntry(entry).getRecordsList()) {
-            reply.addResults(applyRecord(record, entry.getIndex()));
+            reply.addResults(applyRecord(batch, record, entry.getIndex()));
         }
+        state = batch.buildState();
         unverifiedEntries.recordAppliedEntry(entry);
         lastEntry = Optional.of(EntryDigests.createDigest(entry));
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
@@ -201,11 +203,9 @@ final class ClusterStateMachine extends BaseStateMachine {
         }
     }
 
-    private ApplyResult applyRecord(LogRecord record, long index) {
+    private static ApplyResult applyRecord(BatchTransition batch, LogRecord record, long index) {
         try {
-            Transition transition = ClusterTransitions.applyRecord(state, record);
-            state = transition.state();
-            return transition.result();
+            return batch.applyRecord(record);
         } catch (RuntimeException error) {
             // The function is pure, so it fails on every node. Stopping would put the whole cluster in a crash loop.
             LOGGER.error("Rejected a {} record at index {}", record.getBodyCase(), index, error);

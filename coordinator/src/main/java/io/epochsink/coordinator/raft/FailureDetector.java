@@ -1,6 +1,7 @@
 package io.epochsink.coordinator.raft;
 
 import com.google.common.collect.Maps;
+import io.epochsink.coordinator.state.SlowProcessPolicy;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
@@ -22,6 +23,7 @@ import java.util.function.Predicate;
 final class FailureDetector {
     private static final long NEVER = Long.MIN_VALUE / 2;
     private static final int MIN_SLOW_FLUSH_COUNT = 4;
+    private static final int OVERLOAD_TIMEOUT_FACTOR = 3;
 
     private static final class Peer {
         PeerStatus status = PeerStatus.getDefaultInstance();
@@ -40,6 +42,12 @@ final class FailureDetector {
 
     /** The registered incarnations that have answered a probe of this process. */
     private final Set<String> answeredIncarnations = new HashSet<>();
+
+    /** By incarnation. */
+    private final SlowProcessPolicy<String> slowNodes = new SlowProcessPolicy<>();
+
+    /** Unlike {@link #nowNanos}, it includes the pauses of this process. */
+    private long realTimeNanos;
 
     private PeerStatus local = PeerStatus.getDefaultInstance();
     private long nowNanos;
@@ -81,6 +89,8 @@ final class FailureDetector {
                 answeredIncarnations.add(node.getIncarnation());
             }
         }
+        realTimeNanos += elapsed.toNanos();
+        slowNodes.recordObservations(listPausedFractions(), realTimeNanos);
         if (hasRecentQuorum()) {
             lastQuorumNanos = nowNanos;
             if (local.getLeaderId().equals(local.getId())) {
@@ -93,6 +103,21 @@ final class FailureDetector {
         if (leader != null && leader.status.getLeaderId().equals(leader.status.getId())) {
             leaderResponseNanos = Math.max(leaderResponseNanos, getHeardNanos(local.getLeaderId()));
         }
+    }
+
+    /** A peer that is slow misses many probes, so its last answer counts for longer than a node timeout. */
+    private Map<String, Float> listPausedFractions() {
+        Map<String, Float> fractions = new TreeMap<>();
+        fractions.put(local.getIncarnation(), local.getPausedFraction());
+        peers.values().stream()
+                .filter(peer -> !hasElapsed(peer.lastReplyNanos, timeouts.getStallTimeout()))
+                .forEach(peer -> fractions.put(peer.status.getIncarnation(), peer.status.getPausedFraction()));
+        return fractions;
+    }
+
+    /** Returns whether the node with {@code incarnation}, which may be this one, stays slower than its peers. */
+    boolean isSlow(String incarnation) {
+        return slowNodes.isSlow(incarnation);
     }
 
     /** Returns the time for which this process has been running. */
@@ -279,9 +304,15 @@ final class FailureDetector {
      * registration. Expiring it would give all jobs to the first node that registers, and overload that one.
      */
     private Duration getSilenceTimeout(NodeState node) {
-        return !answeredIncarnations.contains(node.getIncarnation()) && isReachable(node.getId())
-                ? timeouts.getStallTimeout()
-                : timeouts.nodeTimeout();
+        if (!answeredIncarnations.contains(node.getIncarnation()) && isReachable(node.getId())) {
+            return timeouts.getStallTimeout();
+        }
+        Peer peer = peers.get(node.getId());
+        // If this node is short of CPU as well, moving the jobs would only add to the load.
+        boolean isClusterOverloaded = peer != null
+                && !SlowProcessPolicy.isHealthy(peer.status.getPausedFraction())
+                && !SlowProcessPolicy.isHealthy(local.getPausedFraction());
+        return timeouts.nodeTimeout().multipliedBy(isClusterOverloaded ? OVERLOAD_TIMEOUT_FACTOR : 1);
     }
 
     private boolean isBehindReachableLeader() {

@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Rebalance;
 import io.epochsink.protocol.v1.RegisterNode;
+import io.epochsink.protocol.v1.SetNodeSpeed;
 import io.epochsink.protocol.v1.VoterConfiguration;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
@@ -78,7 +79,8 @@ final class LivenessPolicy {
     boolean isEligibleAsLeader(PeerStatus local) {
         return Quorums.getAllVoters(local.getMembership()).contains(local.getId())
                 && !detector.isCutOff()
-                && (!isReplaceableForStalledDisk() || detector.isElectionStalled());
+                && (!(isReplaceableForStalledDisk() || isReplaceableForSlowness(local))
+                        || detector.isElectionStalled());
     }
 
     /**
@@ -92,7 +94,10 @@ final class LivenessPolicy {
         }
         return Math.max(
                 local.getTerm()
-                        + (detector.isCutOff() || isReplaceableForStalledDisk() || detector.isDiskSlowerThanPeers()
+                        + (detector.isCutOff()
+                                        || isReplaceableForStalledDisk()
+                                        || detector.isDiskSlowerThanPeers()
+                                        || isReplaceableForSlowness(local)
                                 ? 1
                                 : 0),
                 detector.getHighestPeerTerm());
@@ -106,6 +111,10 @@ final class LivenessPolicy {
         return detector.isDiskStalled() && detector.hasQuorumOfWorkingPeers();
     }
 
+    private boolean isReplaceableForSlowness(PeerStatus local) {
+        return detector.isSlow(local.getIncarnation()) && detector.hasQuorumOfWorkingPeers();
+    }
+
     /** Returns the records that the leader has to append now. */
     List<LogRecord> decideLeaderRecords(ClusterState state) {
         Duration now = detector.getRunningTime();
@@ -115,6 +124,19 @@ final class LivenessPolicy {
                 LOG.warn("Expiring node {}: {}", node.getId(), reason);
                 records.add(createExpiry(node));
             });
+            boolean isSlow = detector.isSlow(node.getIncarnation());
+            if (isSlow != node.getIsSlow() && FormatVersions.hasVersion(state, 5)) {
+                LOG.warn(
+                        "Node {} {}",
+                        node.getId(),
+                        isSlow ? "stays slower than its peers, and gives up its work" : "is no longer slow");
+                records.add(ClusterTransitions.newRecord()
+                        .setSetNodeSpeed(SetNodeSpeed.newBuilder()
+                                .setNodeId(node.getId())
+                                .setIncarnation(node.getIncarnation())
+                                .setIsSlow(isSlow))
+                        .build());
+            }
         }
         if (!nodes.equals(state.getNodesMap()) || !nodes.keySet().stream().allMatch(detector::isReachable)) {
             nodes = state.getNodesMap();

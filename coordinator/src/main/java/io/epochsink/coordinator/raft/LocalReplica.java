@@ -42,6 +42,7 @@ final class LocalReplica implements AutoCloseable {
 
     private volatile @Nullable RatisServer ratis;
     private volatile @Nullable ClusterStateMachine stateMachine;
+    private volatile float pausedFraction;
     private volatile Duration diskStall = Duration.ZERO;
     private Parameters parameters = new Parameters();
     private boolean closed;
@@ -118,7 +119,12 @@ final class LocalReplica implements AutoCloseable {
                 .setGateOpen(gateOpen)
                 .setMaxFormatVersion(node.getMaxFormatVersion())
                 .setDiskStallMs(diskStall.toMillis())
+                .setPausedFraction(pausedFraction)
                 .build();
+    }
+
+    void setPausedFraction(float fraction) {
+        pausedFraction = fraction;
     }
 
     void setDiskStall(Duration duration) {

@@ -9,6 +9,7 @@ import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.PauseMeter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,6 +35,7 @@ final class RaftNodeController {
     private final BatchAppender appender;
     private final FailureDetector detector;
     private final LivenessPolicy policy;
+    private final PauseMeter pauseMeter;
     private final PeerProber prober;
     private final RatisRestarter restarter;
     private volatile long lastTickNanos;
@@ -63,6 +65,7 @@ final class RaftNodeController {
         dataDirectory = config.dataDirectory();
         detector = new FailureDetector(timeouts);
         policy = new LivenessPolicy(timeouts, detector);
+        pauseMeter = new PauseMeter(timeouts.getProbeInterval());
         prober = new PeerProber(loop, config, local, connections, detector, blockingExecutor);
         restarter = new RatisRestarter(loop, local, dataDirectory);
         lastTickNanos = loop.getNanoTime();
@@ -123,6 +126,8 @@ final class RaftNodeController {
         loop.schedule(timeouts.getProbeInterval(), this::runTick);
         Duration elapsed = loop.getElapsed(lastTickNanos);
         lastTickNanos = loop.getNanoTime();
+        pauseMeter.recordTick(elapsed);
+        local.setPausedFraction(pauseMeter.getPausedFraction());
         // A probe of a hung disk would block this loop, which a leader needs to step down. Ratis reports a leader's
         // errors.
         boolean skipsDiskProbe = blockedBy.isEmpty()

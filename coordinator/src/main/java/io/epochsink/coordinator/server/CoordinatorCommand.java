@@ -40,12 +40,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
                 catalog.loadProperties(),
                 storage -> compaction.startDispatcher(new LocalRewriteExecutor(storage)),
                 DecodingPageVerifier::new);
-        CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
+        // In parallel with the start of the Raft server, because the first commit follows the election at once.
         warehouse.startConnecting();
         Thread warmUp = new Thread(WarmUp::runEpochs, "warm-up");
         warmUp.setDaemon(true);
         warmUp.start();
+        CoordinatorServer server = CoordinatorServer.start(config, warehouse, compaction);
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "shutdown"));
         command.commandLine()
                 .getOut()
                 .printf("coordinator %s listening on %s%n", config.cluster().nodeId(), config.listenAddress());

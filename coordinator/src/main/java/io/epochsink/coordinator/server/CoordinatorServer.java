@@ -115,6 +115,7 @@ final class CoordinatorServer implements AutoCloseable {
                 List.of(
                         sessions.bindService(),
                         ServerInterceptors.intercept(admin, commands),
+                        new CredentialService(warehouse.getCredentials(), member::getState, rejections).bindService(),
                         compaction.bindService(this::getLiveAddresses)));
         resources.register(port::close);
 

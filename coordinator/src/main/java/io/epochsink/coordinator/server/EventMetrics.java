@@ -119,7 +119,10 @@ final class EventMetrics implements NodeObserver {
 
     /** Removes the series of deleted jobs, and of tables that have no job left. */
     @Override
-    public void onClusterState(ClusterState state) {
+    public void onClusterState(ClusterState state, boolean isProgressOnly) {
+        if (isProgressOnly && state.getPendingRequestsList().equals(previousState.getPendingRequestsList())) {
+            return;
+        }
         for (String job : Sets.difference(
                 previousState.getJobsMap().keySet(), state.getJobsMap().keySet())) {
             Stream.of(rounds, refusals, savedRows, savedFiles, inlineBytes, roundDuration, freshness, closeToSaved)

@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.server;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.epochsink.coordinator.job.JobStatusReader;
 import io.epochsink.coordinator.job.context.BlockerCause;
 import io.epochsink.coordinator.job.context.Blockers;
@@ -19,12 +21,22 @@ import java.util.Optional;
 
 /** Combines a job's replicated state with what its coordinator and its table's committer report. */
 final class JobDetailsMerger {
-    private JobDetailsMerger() {}
+    private final ClusterState state;
+    private final ListMultimap<String, JobStatus> jobsByName = ArrayListMultimap.create();
+    private final ListMultimap<String, TableStatus> tablesByName = ArrayListMultimap.create();
 
     /** {@code reports} are the answers of the nodes; one that did not answer has an empty report. */
-    static JobDetails mergeDetails(ClusterState state, JobState job, List<LocalStatus> reports, long nowUnixMillis) {
-        TableStatus committer = findCommitterStatus(state, job.getSpec().getTable(), reports);
-        JobStatus.Builder status = findJobStatus(job, reports, nowUnixMillis);
+    JobDetailsMerger(ClusterState state, List<LocalStatus> reports) {
+        this.state = state;
+        for (LocalStatus report : reports) {
+            report.getJobsList().forEach(job -> jobsByName.put(job.getName(), job));
+            report.getTablesList().forEach(table -> tablesByName.put(table.getTable(), table));
+        }
+    }
+
+    JobDetails mergeDetails(JobState job, long nowUnixMillis) {
+        TableStatus committer = findCommitterStatus(job.getSpec().getTable());
+        JobStatus.Builder status = findJobStatus(job, nowUnixMillis);
         boolean needsCommitter = !job.getAdopted()
                 || (!Jobs.isVerified(job) && status.getPhase().equals("aligning") && dependsOnCommitter(status))
                 || !job.getRequestedSchemaJson().isEmpty()
@@ -80,12 +92,10 @@ final class JobDetailsMerger {
         }
     }
 
-    private static JobStatus.Builder findJobStatus(JobState job, List<LocalStatus> reports, long nowUnixMillis) {
+    private JobStatus.Builder findJobStatus(JobState job, long nowUnixMillis) {
         JobStatus.Builder replicated = JobStatusReader.readReplicatedStatus(job);
-        Optional<JobStatus> reported = reports.stream()
-                .flatMap(report -> report.getJobsList().stream())
-                .filter(status ->
-                        status.getName().equals(replicated.getName()) && status.getTerm() == replicated.getTerm())
+        Optional<JobStatus> reported = jobsByName.get(replicated.getName()).stream()
+                .filter(status -> status.getTerm() == replicated.getTerm())
                 .findFirst();
         boolean isStopped = job.getPaused() || Jobs.isFailed(job);
         if (reported.isEmpty()) {
@@ -103,11 +113,10 @@ final class JobDetailsMerger {
         return isStopped ? status.setPhase(replicated.getPhase()) : status;
     }
 
-    static TableStatus findCommitterStatus(ClusterState state, String table, List<LocalStatus> reports) {
+    TableStatus findCommitterStatus(String table) {
         Ownership owner = state.getTablesOrDefault(table, Ownership.getDefaultInstance());
-        return reports.stream()
-                .flatMap(report -> report.getTablesList().stream())
-                .filter(status -> status.getTable().equals(table) && status.getTerm() == owner.getTerm())
+        return tablesByName.get(table).stream()
+                .filter(status -> status.getTerm() == owner.getTerm())
                 .findFirst()
                 .orElseGet(() -> TableStatus.newBuilder()
                         .setTable(table)

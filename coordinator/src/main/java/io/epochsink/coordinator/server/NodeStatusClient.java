@@ -1,21 +1,30 @@
 package io.epochsink.coordinator.server;
 
+import com.google.common.collect.ImmutableMap;
+import io.epochsink.protocol.Releases;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.AdminGrpc;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;
+import io.epochsink.protocol.v1.NodeState;
+import io.epochsink.protocol.v1.ProcessList;
+import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.runtime.Futures;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,17 +33,22 @@ final class NodeStatusClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStatusClient.class);
     /** Below the timeout of an administration call, which can then still answer from the replicated state. */
     private static final Duration TIMEOUT = Duration.ofMillis(800);
+    /** No caller waits this long, so the event loop skips an older query. */
+    private static final Duration QUERY_EXPIRY = Duration.ofSeconds(2);
+
     /** Enough to show a job's current rate of rows. */
     private static final int SUMMARY_EPOCH_COUNT = 10;
 
     private final String nodeId;
     private final NodeHost host;
+    private final StatusSnapshots snapshots;
     private final TransportSecurity security;
     private final Map<String, ManagedChannel> channelsByAddress = new HashMap<>();
 
     NodeStatusClient(String nodeId, NodeHost host, TransportSecurity security) {
         this.nodeId = nodeId;
         this.host = host;
+        snapshots = new StatusSnapshots(host);
         this.security = security;
     }
 
@@ -49,19 +63,56 @@ final class NodeStatusClient implements AutoCloseable {
                 });
     }
 
+    /** The status of one job and its table is current, and that of more can be a second old. */
     CompletableFuture<LocalStatus> readLocalStatus(LocalStatusRequest request) {
-        return host.queryNode(node -> {
-            LocalStatus.Builder status = LocalStatus.newBuilder();
-            request.getJobsList().stream()
-                    .distinct()
-                    .flatMap(job -> node.getJobStatus(job).stream())
-                    .forEach(job -> status.addJobs(request.getSummary() ? summarizeJob(job) : job));
-            request.getTablesList().stream()
-                    .distinct()
-                    .flatMap(table -> node.getTableStatus(table).stream())
-                    .forEach(status::addTables);
-            return status.build();
-        });
+        if (request.getJobsCount() <= 1 && request.getTablesCount() <= 1 && !request.getSummary()) {
+            long startNanos = System.nanoTime();
+            return host.queryNode(node -> System.nanoTime() - startNanos < QUERY_EXPIRY.toNanos()
+                    ? selectStatuses(request, node::getJobStatus, node::getTableStatus)
+                    : LocalStatus.getDefaultInstance());
+        }
+        return snapshots
+                .getSnapshot()
+                .thenApplyAsync(snapshot -> selectStatuses(
+                        request,
+                        job -> Optional.ofNullable(snapshot.jobs().get(job)),
+                        table -> Optional.ofNullable(snapshot.tables().get(table))));
+    }
+
+    /** Returns the writer processes that are connected to this node, and the release of each live node. */
+    CompletableFuture<ProcessList> listProcesses(ClusterState state, boolean includesPools) {
+        List<CompletableFuture<Map.Entry<String, String>>> releases = state.getNodesMap().values().stream()
+                .map(node -> fetchRelease(state, node).thenApply(release -> Map.entry(node.getId(), release)))
+                .toList();
+        return host.queryNode(node -> node.listProcesses(includesPools))
+                .thenCombine(
+                        Futures.collectResults(releases),
+                        (processes, entries) -> processes.toBuilder()
+                                .putAllNodeReleases(ImmutableMap.copyOf(entries))
+                                .build());
+    }
+
+    private CompletableFuture<String> fetchRelease(ClusterState state, NodeState node) {
+        return node.getMaxFormatVersion() == Releases.MIN_VERSION
+                ? CompletableFuture.completedFuture(Releases.EARLIEST)
+                : fetchStatus(state, node.getId(), LocalStatusRequest.getDefaultInstance())
+                        .thenApply(LocalStatus::getRelease);
+    }
+
+    private static LocalStatus selectStatuses(
+            LocalStatusRequest request,
+            Function<String, Optional<JobStatus>> findJob,
+            Function<String, Optional<TableStatus>> findTable) {
+        LocalStatus.Builder status = LocalStatus.newBuilder().setRelease(Releases.CURRENT);
+        request.getJobsList().stream()
+                .distinct()
+                .flatMap(job -> findJob.apply(job).stream())
+                .forEach(job -> status.addJobs(request.getSummary() ? summarizeJob(job) : job));
+        request.getTablesList().stream()
+                .distinct()
+                .flatMap(table -> findTable.apply(table).stream())
+                .forEach(status::addTables);
+        return status.build();
     }
 
     @Override

@@ -64,6 +64,14 @@ final class StatusGauges implements MultiCollector {
             new JobGauge("rows", "The rows that the job has saved.", job -> (double) job.getSavedRowCount()),
             new JobGauge("dead_letters", "The records that the job has saved as dead letters.", job ->
                     (double) job.getDeadLetterCount()),
+            new JobGauge(
+                    "filtered_records",
+                    "The records that the job's filter has rejected.",
+                    job -> job.hasFilteredCount() ? (double) job.getFilteredCount() : Double.NaN),
+            new JobGauge(
+                    "duplicate_records",
+                    "The records that the job has dropped as duplicates.",
+                    job -> job.hasDuplicateCount() ? (double) job.getDuplicateCount() : Double.NaN),
             new JobGauge("writers", "The members of the current round.", JobStatus::getWriterCount),
             new JobGauge(
                     "target_writers",
@@ -176,10 +184,10 @@ final class StatusGauges implements MultiCollector {
                                 state, entry.getKey(), entry.getValue().build()))
                         .toList())));
         reports.add(local);
+        JobDetailsMerger merger = new JobDetailsMerger(state, reports);
         return local.getJobsList().stream()
                 .map(job -> JobDetailsMerger.dependsOnCommitter(job)
-                        ? JobDetailsMerger.mergeDetails(
-                                        state, state.getJobsOrThrow(job.getName()), reports, System.currentTimeMillis())
+                        ? merger.mergeDetails(state.getJobsOrThrow(job.getName()), System.currentTimeMillis())
                                 .getStatus()
                         : job)
                 .toList();

@@ -121,7 +121,7 @@ final class StatusReader {
                         state,
                         DeadLetterDrains.getTableOwner(state, table).getNodeId(),
                         LocalStatusRequest.newBuilder().addTables(table).build())
-                .thenApply(report -> JobDetailsMerger.findCommitterStatus(state, table, List.of(report)));
+                .thenApply(report -> new JobDetailsMerger(state, List.of(report)).findCommitterStatus(table));
     }
 
     private CompletableFuture<List<JobDetails>> readJobs(ClusterState state, List<JobState> jobs, boolean summary) {
@@ -140,19 +140,38 @@ final class StatusReader {
                         .map(entry -> nodes.fetchStatus(
                                 state, entry.getKey(), entry.getValue().build()))
                         .toList())
-                .thenApply(reports -> jobs.stream()
-                        .map(job -> JobDetailsMerger.mergeDetails(state, job, reports, System.currentTimeMillis()))
-                        .map(details -> summary ? truncateSourceTimeJobs(details) : details)
-                        .toList());
+                .thenApplyAsync(reports -> {
+                    JobDetailsMerger merger = new JobDetailsMerger(state, reports);
+                    Map<String, TableStatus> summariesByTable = new HashMap<>();
+                    return jobs.stream()
+                            .map(job -> merger.mergeDetails(job, System.currentTimeMillis()))
+                            .map(details -> summary ? summarizeCommitter(details, summariesByTable) : details)
+                            .toList();
+                });
     }
 
-    /** Each job of a list has a copy of its table's status, so all names would make the list's size quadratic. */
-    private static JobDetails truncateSourceTimeJobs(JobDetails details) {
-        JobDetails.Builder summary = details.toBuilder();
-        summary.getCommitterBuilder()
+    /** Each job of a list has a copy of its table's status, so an entry for every job would make the list's size quadratic. */
+    private static JobDetails summarizeCommitter(JobDetails details, Map<String, TableStatus> summariesByTable) {
+        TableStatus committer = details.getCommitter();
+        TableStatus.Builder summary =
+                summariesByTable
+                        .computeIfAbsent(committer.getTable(), table -> removeJobEntries(committer))
+                        .toBuilder();
+        String job = details.getSpec().getName();
+        if (committer.containsDeadLetters(job)) {
+            summary.putDeadLetters(job, committer.getDeadLettersOrThrow(job));
+        }
+        return details.toBuilder().setCommitter(summary).build();
+    }
+
+    private static TableStatus removeJobEntries(TableStatus table) {
+        TableStatus.Builder summary = table.toBuilder()
+                .clearDeadLetters()
                 .clearSourceTimeJobs()
-                .addAllSourceTimeJobs(
-                        Iterables.limit(details.getCommitter().getSourceTimeJobsList(), MAX_LISTED_JOB_COUNT));
+                .addAllSourceTimeJobs(Iterables.limit(table.getSourceTimeJobsList(), MAX_LISTED_JOB_COUNT));
+        if (table.hasDeadLetterTable()) {
+            summary.setDeadLetterTable(removeJobEntries(table.getDeadLetterTable()));
+        }
         return summary.build();
     }
 
@@ -164,6 +183,7 @@ final class StatusReader {
                 .setLive(peer.live())
                 .setIsDiskStalled(peer.hasStalledDisk())
                 .setDraining(registration.getDraining())
+                .setIsSlow(registration.getIsSlow())
                 .setRaftAddress(peer.raftAddress())
                 .setRaftRole(
                         peer.id().equals(leaderId)

@@ -19,6 +19,7 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.RegisterNode;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.RoundStatus;
+import io.epochsink.protocol.v1.SetNodeSpeed;
 import io.epochsink.protocol.v1.SetProcessCount;
 import io.epochsink.protocol.v1.SetStoreAccess;
 import io.epochsink.protocol.v1.SubmitJob;
@@ -99,6 +100,7 @@ public final class ClusterTransitions {
             case EXPIRE_NODE -> Placement.assignOwners(expireNode(state, record.getExpireNode()));
             case DRAIN_NODE -> Placement.assignOwners(drainNode(state, record.getDrainNode()));
             case SET_STORE_ACCESS -> Placement.assignOwners(setStoreAccess(state, record.getSetStoreAccess()));
+            case SET_NODE_SPEED -> Placement.assignOwners(setNodeSpeed(state, record.getSetNodeSpeed()));
             case SET_PROCESS_COUNT -> setProcessCount(state, record.getSetProcessCount());
             case TAKE_JOB -> takeJob(state, record.getTakeJob());
             case END_TERM -> Placement.endTerm(state, record.getEndTerm().getTerm());
@@ -186,6 +188,14 @@ public final class ClusterTransitions {
             node.setUploadAccess(record.getUploadAccess());
         }
         return state.toBuilder().putNodes(node.getId(), node.build()).build();
+    }
+
+    private static ClusterState setNodeSpeed(ClusterState state, SetNodeSpeed record) throws RejectedRecordException {
+        require(isLive(state, record.getNodeId(), record.getIncarnation()), "The node is not live");
+        NodeState node = state.getNodesOrThrow(record.getNodeId()).toBuilder()
+                .setIsSlow(record.getIsSlow())
+                .build();
+        return state.toBuilder().putNodes(node.getId(), node).build();
     }
 
     private static ClusterState setProcessCount(ClusterState state, SetProcessCount record)

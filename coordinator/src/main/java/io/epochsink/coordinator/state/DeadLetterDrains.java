@@ -39,7 +39,7 @@ public final class DeadLetterDrains {
             return state.getTablesOrThrow(table);
         }
         NodeState node = state.getNodesMap().values().stream()
-                .min(Comparator.comparing(Placement::isAvoided).thenComparing(NodeState::getId))
+                .min(Comparator.comparingInt(Placement::getRank).thenComparing(NodeState::getId))
                 .orElse(NodeState.getDefaultInstance());
         return Ownership.newBuilder()
                 .setNodeId(node.getId())

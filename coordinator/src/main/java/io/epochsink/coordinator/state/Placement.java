@@ -32,9 +32,12 @@ final class Placement {
         this.state = state;
         next = state.toBuilder();
         jobsByTable = Jobs.groupByTable(state);
-        boolean allAvoided = state.getNodesMap().values().stream().allMatch(Placement::isAvoided);
+        int bestRank = state.getNodesMap().values().stream()
+                .mapToInt(Placement::getRank)
+                .min()
+                .orElse(0);
         for (NodeState node : state.getNodesMap().values()) {
-            if (allAvoided || !isAvoided(node)) {
+            if (getRank(node) == bestRank) {
                 loadByNode.put(node.getId(), 0);
             }
         }
@@ -158,7 +161,15 @@ final class Placement {
     }
 
     static boolean isAvoided(NodeState node) {
-        return node.getDraining() || node.getStoreAccess() == StoreAccess.STORE_ACCESS_ISOLATED;
+        return getRank(node) > 0;
+    }
+
+    /** Only the nodes of the lowest rank own something. A slow node still saves epochs, so it precedes one that cannot. */
+    static int getRank(NodeState node) {
+        if (node.getDraining() || node.getStoreAccess() == StoreAccess.STORE_ACCESS_ISOLATED) {
+            return 2;
+        }
+        return node.getIsSlow() ? 1 : 0;
     }
 
     private static int getJobLoad(JobState job) {

@@ -103,6 +103,7 @@ final class CallScheduler {
 
     private final CommitContext context;
     private final CallPolicy policy;
+    private final CatalogScheduler scheduler;
     private final CatalogCapabilities capabilities;
     private final Consumer<BuildResult> onUnbuilt;
     private final BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded;
@@ -122,6 +123,7 @@ final class CallScheduler {
         this.onCallEnded = onCallEnded;
         this.capabilities = capabilities;
         this.onUnbuilt = onUnbuilt;
+        scheduler = context.environment.catalogScheduler();
         policy = new CallPolicy(context.loop, context.environment.settings());
         throttledUntilNanos = context.loop.getNanoTime();
     }
@@ -138,7 +140,9 @@ final class CallScheduler {
             error = "";
         } else if (current.callsInFlight > 0) {
             policy.findPollInterval().ifPresent(interval -> {
-                if (context.alarm.checkOrArmTimeout(current.startNanos, interval) && requestPoll(current, interval)) {
+                if (context.alarm.checkOrArmTimeout(
+                                current.startNanos, Comparators.max(interval, getExtraCallDelay(current)))
+                        && requestPoll(current, interval)) {
                     policy.recordPoll();
                 }
             });
@@ -227,7 +231,14 @@ final class CallScheduler {
                 && context.loader.hasLoaded(current.settlingLoadNumber)
                 && context.alarm.checkOrArmDeadline(throttledUntilNanos)
                 && context.alarm.checkOrArmDeadline(current.retryNanos)
-                && (current.callsInFlight == 0 ? isCatalogFree() : isHedgeDue(current, jobCount));
+                && (current.callsInFlight == 0
+                        ? isCatalogFree() && scheduler.checkPermit(context.table, context.alarm)
+                        : isHedgeDue(current, jobCount));
+    }
+
+    /** An extra call for a shared table serves many jobs. */
+    private Duration getExtraCallDelay(Attempt current) {
+        return current.jobCount > 1 ? Duration.ZERO : scheduler.getOptionalWorkDelay();
     }
 
     private boolean isCatalogFree() {
@@ -241,10 +252,14 @@ final class CallScheduler {
             // ChangeScheduler has already delayed these epochs for as long as a change may take.
             return true;
         }
+        if (scheduler.isLimited()) {
+            return context.alarm.checkOrArmTimeout(current.lastCallNanos, LOST_CALL_TIMEOUT);
+        }
         Optional<Duration> delay = current.jobCount > 0 && jobCount > current.jobCount
                 ? policy.findHedgeDelayForNewJobs(current.callsInFlight)
                 : policy.findHedgeDelay(current.callsInFlight);
-        return context.alarm.checkOrArmTimeout(current.lastCallNanos, delay.orElse(LOST_CALL_TIMEOUT));
+        return context.alarm.checkOrArmTimeout(
+                current.lastCallNanos, Comparators.max(delay.orElse(LOST_CALL_TIMEOUT), getExtraCallDelay(current)));
     }
 
     private void buildRequest(Attempt current, TableView view, List<CommitIntent> intents) {
@@ -298,6 +313,7 @@ final class CallScheduler {
         Runnable recordEnd = capabilities.recordCall(
                 request.base(), request.intents(), request.result().snapshotId());
         CallPolicy.Call call = policy.startCall(current.callsInFlight > 0);
+        scheduler.recordCall(context.table);
         current.lastCallNanos = call.startNanos();
         current.isLastCallAChange = request.intents().stream().anyMatch(CommitIntent.Change.class::isInstance);
         current.callsInFlight++;
@@ -322,6 +338,7 @@ final class CallScheduler {
     private void endCall(Attempt current, CallPolicy.Call call, CallOutcome outcome) {
         current.callsInFlight--;
         policy.endCall(call, outcome);
+        scheduler.recordOutcome(context.table, outcome);
         context.environment
                 .observer()
                 .onCommitCallEnded(context.table, outcome, context.loop.getElapsed(call.startNanos()));
@@ -343,6 +360,9 @@ final class CallScheduler {
             recordError("A commit call failed: " + failed.error());
         }
         retryAfterLoad(current);
+        if (outcome instanceof CallOutcome.Throttled && scheduler.limitsTable(context.table)) {
+            current.retryNanos = context.loop.getNanoTime();
+        }
     }
 
     /** A retry is built again, without the optional features that the catalog may have refused. */

@@ -2,10 +2,12 @@ package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.VoterConfiguration;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +21,9 @@ final class ClusterRecordCheck {
 
     private final CommitContext context;
     private final CallSlot calls;
-    private ClusterState state = ClusterState.getDefaultInstance();
+    private String clusterUuid = "";
+    private VoterConfiguration voters = VoterConfiguration.getDefaultInstance();
+    private List<JobState> jobs = List.of();
     /** What the last check that succeeded has recorded; null before the first, and after a conflict. */
     private @Nullable Subject recorded;
 
@@ -33,27 +37,26 @@ final class ClusterRecordCheck {
                 context.createPlannerContext(), "record the cluster's voters beside the ledger", Adoption.BACKOFF);
     }
 
-    void setState(ClusterState next) {
-        state = next;
+    void setState(ClusterState state, List<JobState> tableJobs) {
+        clusterUuid = state.getClusterUuid();
+        voters = state.getVoterConfiguration();
+        jobs = tableJobs;
     }
 
     /** Returns whether the committer may act on its view. If not, the alarm runs again. */
     boolean checkRecord() {
         TableView view = context.loader.getView();
-        if (view == null
-                || view.findVersion().isEmpty()
-                || state.getClusterUuid().isEmpty()) {
+        if (view == null || view.findVersion().isEmpty() || clusterUuid.isEmpty()) {
             isSuspended = conflict.isPresent();
             return !isSuspended;
         }
-        Subject subject = new Subject(view.getVersion().uuid(), state.getVoterConfiguration());
+        Subject subject = new Subject(view.getVersion().uuid(), voters);
         // After a change of the voters, another table's committer can store the record before this node has the state.
         if (!subject.equals(recorded)
                 && calls.isDue(subject.equals(checked) ? CONFLICT_POLL_INTERVAL : Duration.ZERO)) {
             checked = subject;
             calls.startCall(
-                    context.environment.warehouse().recordVoters(view, state.getClusterUuid(), subject.voters()),
-                    result -> {
+                    context.environment.warehouse().recordVoters(view, clusterUuid, subject.voters()), result -> {
                         conflict = result;
                         recorded = result.isEmpty() ? subject : null;
                     });
@@ -72,8 +75,8 @@ final class ClusterRecordCheck {
     }
 
     private boolean hasCurrentJob() {
-        return state.getJobsMap().values().stream()
-                .anyMatch(job -> job.getSpec().getTable().equals(context.table)
-                        && context.environment.isJobCurrent().test(job.getSpec().getName()));
+        return jobs.stream()
+                .anyMatch(job ->
+                        context.environment.isJobCurrent().test(job.getSpec().getName()));
     }
 }

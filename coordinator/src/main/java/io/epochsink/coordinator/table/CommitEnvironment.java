@@ -12,10 +12,11 @@ public record CommitEnvironment(
         Warehouse warehouse,
         CommitSettings settings,
         CommitObserver observer,
-        Predicate<String> isJobCurrent) {
+        Predicate<String> isJobCurrent,
+        CatalogScheduler catalogScheduler) {
     /** Treats the state of every job as if it could have been restored from a backup. */
     public CommitEnvironment(
             EventLoop loop, ReplicatedLog log, Warehouse warehouse, CommitSettings settings, CommitObserver observer) {
-        this(loop, log, warehouse, settings, observer, job -> false);
+        this(loop, log, warehouse, settings, observer, job -> false, new CatalogScheduler(loop));
     }
 }

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * for another's files. A result serves the calls up to the first that ends, so the request that ends an outage has a check of its own.
  */
 final class EpochVerifier {
-    private static final int MAX_CONCURRENT_CHECKS = 8;
+    private static final int MAX_CONCURRENT_CHECKS = 128;
     private static final ExponentialBackoff BACKOFF =
             new ExponentialBackoff(Duration.ofMillis(100), Duration.ofSeconds(1));
 
@@ -58,15 +58,21 @@ final class EpochVerifier {
 
     /** Starts the checks that {@code jobs} need, and returns those that a request may hold now. If none, the alarm runs again. */
     List<CommitIntent.JobEpochs> selectVerified(TableView base, List<CommitIntent.JobEpochs> jobs) {
-        checks.keySet().retainAll(jobs);
-        retriedJobs.retainAll(jobs);
+        if (!checks.isEmpty() || !retriedJobs.isEmpty()) {
+            Set<CommitIntent.JobEpochs> current = new HashSet<>(jobs);
+            checks.keySet().retainAll(current);
+            retriedJobs.retainAll(current);
+        }
+        long inFlightCount = checks.values().stream()
+                .filter(check -> check.calls.isInFlight())
+                .count();
         checks.values()
                 .removeIf(check -> check.passedNanos != null
                         && context.loop.getElapsed(check.passedNanos).compareTo(MAX_RESULT_AGE) >= 0);
         List<CommitIntent.JobEpochs> verified = new ArrayList<>();
         boolean isBatchComplete = true;
         for (CommitIntent.JobEpochs job : jobs) {
-            Check check = retriedJobs.contains(job)
+            Check check = (!retriedJobs.isEmpty() && retriedJobs.contains(job))
                             || job.epochs().stream()
                                     .anyMatch(epoch -> StagedFileAge.needsCheck(
                                             epoch.getClosedAtUnixMs(), context.loop.getUnixMillis()))
@@ -75,7 +81,10 @@ final class EpochVerifier {
             if (check == null || check.passedNanos != null) {
                 verified.add(job);
             } else {
-                startCheck(base, job, check);
+                if (inFlightCount < MAX_CONCURRENT_CHECKS && check.calls.isFree()) {
+                    startCheck(base, job, check);
+                    inFlightCount++;
+                }
                 isBatchComplete &= context.alarm.checkOrArmTimeout(check.startNanos, BATCH_TIMEOUT);
             }
         }
@@ -88,9 +97,11 @@ final class EpochVerifier {
                 if (outcome instanceof CallOutcome.Failed || outcome instanceof CallOutcome.Throttled) {
                     retriedJobs.addAll(epochs.jobs());
                 }
-                checks.entrySet()
-                        .removeIf(check -> check.getValue().passedNanos != null
-                                && epochs.jobs().contains(check.getKey()));
+                if (!checks.isEmpty()) {
+                    epochs.jobs()
+                            .forEach(job -> checks.computeIfPresent(
+                                    job, (key, check) -> check.passedNanos == null ? check : null));
+                }
             }
         }
     }
@@ -106,16 +117,11 @@ final class EpochVerifier {
     }
 
     private void startCheck(TableView base, CommitIntent.JobEpochs job, Check check) {
-        if (check.calls.isFree()
-                && checks.values().stream()
-                                .filter(other -> other.calls.isInFlight())
-                                .count()
-                        < MAX_CONCURRENT_CHECKS) {
-            check.calls.startCall(
-                    context.store.findMissingFile(base, job),
-                    missing -> missing.ifPresentOrElse(
-                            location -> onMissingFile.accept(job, location),
-                            () -> check.passedNanos = context.loop.getNanoTime()));
-        }
+
+        check.calls.startCall(
+                context.store.findMissingFile(base, job),
+                missing -> missing.ifPresentOrElse(
+                        location -> onMissingFile.accept(job, location),
+                        () -> check.passedNanos = context.loop.getNanoTime()));
     }
 }

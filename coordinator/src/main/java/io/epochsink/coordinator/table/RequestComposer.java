@@ -48,6 +48,10 @@ final class RequestComposer {
                                         || !base.getVersion().awaitsRollbackRepair());
     }
 
+    boolean hasOmittedIntent() {
+        return hasOmittedIntent;
+    }
+
     /** Maintenance shares the request of {@code data}, so it costs no catalog call and never races with an epoch. */
     List<CommitIntent> composeDataRequest(TableView base, CommitIntent data) {
         dataRequestNanos = loop.getNanoTime();

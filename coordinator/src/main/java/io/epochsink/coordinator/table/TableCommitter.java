@@ -78,7 +78,7 @@ public final class TableCommitter {
     /** Takes the table's requests and its entry in {@code dead_letter_drains}. */
     public void onClusterState(ClusterState state) {
         clusterUuid = state.getClusterUuid();
-        clusterRecord.setState(state);
+        clusterRecord.setState(state, jobStates);
         context.hasStateVersion5 = FormatVersions.hasVersion(state, 5);
         context.mayHaveOtherCatalog = StoreProbes.mayHaveOtherCatalog(
                 state,

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes every change to one table, for one term.
@@ -26,6 +27,9 @@ final class TableSequencer {
 
     /** Maintenance uses the gaps between epochs. A table without gaps gives it one call after this long. */
     private static final Duration MAX_MAINTENANCE_DELAY = Duration.ofSeconds(10);
+
+    /** While the catalog throttles, a maintenance call takes the permit of an epoch. */
+    private static final Duration MAX_THROTTLED_MAINTENANCE_DELAY = Duration.ofMinutes(1);
 
     /** Later than this after a commit, a maintenance call would probably delay the next epoch. */
     private static final Duration MAINTENANCE_GAP = Duration.ofMillis(50);
@@ -45,6 +49,8 @@ final class TableSequencer {
     private long headSnapshotId;
     private long headChangeNanos;
     private long maintenanceNanos;
+    private @Nullable TableView plannedView;
+    private long plannedNanos;
 
     /** {@code allowsChaining} can forbid, in addition to the table's own settings, that maintenance shares a request. */
     TableSequencer(CommitContext context, DataPlanner planner, TableJobs jobs, BooleanSupplier allowsChaining) {
@@ -134,10 +140,19 @@ final class TableSequencer {
             // A change of table properties may be what makes the ledger writable again.
             return data.filter(CommitIntent.Change.class::isInstance);
         }
-        if (planner.allowsMaintenance()) {
+        if (planner.allowsMaintenance() && isPlanningDue(view)) {
+            plannedView = view;
+            plannedNanos = context.loop.getNanoTime();
             maintenance.advanceState(view, getDeletionBlocker());
         }
         return data;
+    }
+
+    /** An epoch wakes the sequencer many times. With many tables, planning at each would take a third of the event loop. */
+    private boolean isPlanningDue(TableView view) {
+        return !view.equals(plannedView)
+                || context.alarm.checkOrArmTimeout(
+                        plannedNanos, context.environment.catalogScheduler().getOptionalWorkDelay());
     }
 
     private String getDeletionBlocker() {
@@ -182,6 +197,13 @@ final class TableSequencer {
 
     private boolean isMaintenanceGap(boolean hasNoData) {
         Duration sinceMaintenance = context.loop.getElapsed(maintenanceNanos);
+        if (context.environment.catalogScheduler().isLimited()) {
+            return calls.isIdle()
+                    && sinceMaintenance.compareTo(MAX_THROTTLED_MAINTENANCE_DELAY) >= 0
+                    && (composer.hasOmittedIntent()
+                            || context.loop.getElapsed(headChangeNanos).compareTo(MAX_THROTTLED_MAINTENANCE_DELAY)
+                                    >= 0);
+        }
         return calls.isIdle()
                 && (sinceMaintenance.compareTo(MAX_MAINTENANCE_DELAY) >= 0
                         || (hasNoData

@@ -5,7 +5,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
@@ -195,11 +194,7 @@ class JobCoordinatorTest {
         }
 
         assertThat(job.first.received).filteredOn(CoordinatorMessage::hasAlign).hasSize(8);
-        KnownIssue.expectFailure(
-                "Faults or restores end many rounds in a row",
-                () -> assertThat(job.getJob().getSlicesList())
-                        .extracting(Slice::getName)
-                        .contains("new"));
+        assertThat(job.getJob().getSlicesList()).extracting(Slice::getName).contains("new");
     }
 
     @Test

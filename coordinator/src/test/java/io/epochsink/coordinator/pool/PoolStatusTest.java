@@ -26,6 +26,11 @@ class PoolStatusTest {
         Map<String, Integer> placedCounts = Map.of();
 
         @Override
+        public String getRelease() {
+            return "0.5.0";
+        }
+
+        @Override
         public String getProcessId() {
             return offer.getProcessName() + offer.getStartedUnixMs();
         }
@@ -52,7 +57,8 @@ class PoolStatusTest {
     }
 
     private final ManualEventLoop loop = new ManualEventLoop();
-    private final Pool pool = new Pool("main", loop, record -> new CompletableFuture<>());
+    private CompletableFuture<Void> uploadProbe = CompletableFuture.completedFuture(null);
+    private final Pool pool = new Pool("main", loop, record -> new CompletableFuture<>(), job -> uploadProbe);
     private final JobState.Builder job = JobState.newBuilder()
             .setAdopted(true)
             .setRoundStatus(RoundStatus.ROUND_STATUS_ASSIGNED)
@@ -116,6 +122,36 @@ class PoolStatusTest {
         first.offer.getSharesBuilder(0).setIsSourceError(false);
         runSeconds(2);
         assertThat(second.placedCounts).containsEntry("a", 4);
+    }
+
+    @Test
+    void storageErrorMovesAJobOnlyAfterThisNodeHasUploadedForAWhile() {
+        uploadProbe = CompletableFuture.failedFuture(new IllegalStateException("outage"));
+        first.offer.getSharesBuilder(0).setError("an upload is overdue");
+        runSeconds(60);
+        uploadProbe = CompletableFuture.completedFuture(null);
+        runSeconds(8);
+        assertThat(second.placedCounts).isEmpty();
+
+        runSeconds(10);
+        assertThat(second.placedCounts).containsEntry("a", 4);
+    }
+
+    @Test
+    void jobsThatLackMembersOnEveryProcessStay() {
+        JobState.Builder other = job.clone();
+        other.getSpecBuilder().setName("b");
+        otherJobs.add(other.build());
+        first.offer.getSharesBuilder(0).setMemberCount(0);
+        second.offer.addShares(createShare("b").setMemberCount(0));
+        for (int index = 0; index < 60; index++) {
+            runSeconds(1);
+            assertThat(first.placedCounts).containsOnlyKeys("a");
+        }
+
+        second.offer.setShares(0, createShare("b"));
+        runSeconds(12);
+        assertThat(second.placedCounts).containsOnlyKeys("a", "b");
     }
 
     @Test

@@ -22,6 +22,11 @@ import java.util.function.Predicate;
 final class TestPool {
     private record TestStream(Predicate<String> credential) implements PoolStream {
         @Override
+        public String getRelease() {
+            return "0.5.0";
+        }
+
+        @Override
         public String getProcessId() {
             return "";
         }
@@ -90,7 +95,7 @@ final class TestPool {
                         states.get(name).toBuilder().setCommitted(committed).build(), now.toNanos());
                 job.sampleLoad(now.toNanos());
             });
-            planner.moveWriters();
+            planner.moveWriters(job -> true);
             planner.placeWriters();
             processes.forEach(this::sendOffer);
             changeCount += before.equals(copyPlan()) ? 0 : 1;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.RegisterNode;
@@ -42,6 +43,7 @@ class LivenessPolicyTest {
     private final Map<String, Behavior> behaviors = new TreeMap<>(Map.of("b", Behavior.HEALTHY, "c", Behavior.HEALTHY));
     private final List<LogRecord> records = new ArrayList<>();
     private ClusterState state = ClusterTransitions.INITIAL_STATE;
+    private final Map<String, Float> pausedFractions = new TreeMap<>();
     private String leaderId = "a";
     private long appliedIndex;
     private long ticksPerSync = 1;
@@ -66,6 +68,70 @@ class LivenessPolicyTest {
         ticksPerSync = 1;
         runTicks(200);
         assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(1);
+    }
+
+    @Test
+    void slowNodeGivesUpItsJobsUntilItHasRecovered() {
+        state = state.toBuilder().setFormatVersion(5).build();
+        IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
+        assertThat(listOwnerIds()).contains("b");
+
+        pausedFractions.put("b", 0.7f);
+        runTicks(3_500);
+        assertThat(listOwnerIds()).contains("b");
+        runTicks(1_000);
+        assertThat(listOwnerIds()).doesNotContain("b");
+
+        pausedFractions.clear();
+        runTicks(25_000);
+        assertThat(listOwnerIds()).doesNotContain("b");
+        runTicks(15_000);
+        assertThat(listOwnerIds()).contains("b");
+    }
+
+    @Test
+    void slowNodeTakesTheJobsOfDrainingNodes() {
+        state = state.toBuilder().setFormatVersion(5).build();
+        IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
+        pausedFractions.put("b", 0.7f);
+        runTicks(5_000);
+
+        for (String id : List.of("a", "c")) {
+            applyRecord(ClusterTransitions.newRecord()
+                    .setDrainNode(DrainNode.newBuilder().setNodeId(id).setDraining(true))
+                    .build());
+        }
+
+        assertThat(listOwnerIds()).containsOnly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, HEALTHY, 2", "0.3, HEALTHY, 1", "0, SILENT, 1"})
+    void slowLeaderStepsDownOnlyForFasterPeers(float peerFraction, Behavior peerBehavior, long expectedTerm) {
+        pausedFractions.putAll(Map.of("a", 0.7f, "b", peerFraction));
+        behaviors.put("b", peerBehavior);
+        runTicks(10_000);
+
+        assertThat(policy.decideRequiredTerm(createStatus("a").build())).isEqualTo(expectedTerm);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0.3, 1", "0.3, 0, 1", "0.3, 0.3, 3"})
+    void timeoutTriplesOnlyIfBothNodesAreShortOfCpu(float leaderFraction, float peerFraction, int expectedSeconds) {
+        pausedFractions.putAll(Map.of("a", leaderFraction, "b", peerFraction));
+        runTicks(200);
+        behaviors.put("b", Behavior.SILENT);
+
+        runTicks(1_000L * expectedSeconds - 100);
+        assertThat(state.getNodesMap()).containsKey("b");
+        runTicks(300);
+        assertThat(state.getNodesMap()).containsOnlyKeys("a", "c");
+    }
+
+    private List<String> listOwnerIds() {
+        return state.getJobsMap().values().stream()
+                .map(job -> job.getOwner().getNodeId())
+                .toList();
     }
 
     @Test
@@ -348,6 +414,7 @@ class LivenessPolicyTest {
                 .setIncarnation("first-" + id)
                 .setTerm(1)
                 .setGateOpen(true)
+                .setPausedFraction(pausedFractions.getOrDefault(id, 0f))
                 .setLeaderId(leaderId)
                 .setAppliedIndex(appliedIndex)
                 .setMembership(membership);

@@ -72,7 +72,8 @@ class JobDetailsMergerTest {
         LocalStatus.Builder committer = BLOCKED_COMMITTER.toBuilder();
         committer.getTablesBuilder(0).addSourceTimeJobs("parcels");
 
-        JobStatus status = JobDetailsMerger.mergeDetails(STATE, job.build(), List.of(committer.build()), 0)
+        JobStatus status = new JobDetailsMerger(STATE, List.of(committer.build()))
+                .mergeDetails(job.build(), 0)
                 .getStatus();
 
         assertThat(status.hasSourceTimeMicros()).isFalse();
@@ -100,14 +101,17 @@ class JobDetailsMergerTest {
     void jobOfASilentOwnerHasAFreshness() {
         JobState job = JOB.toBuilder().setUnsavedSinceUnixMs(10_000).build();
 
-        assertThat(JobDetailsMerger.mergeDetails(STATE, job, List.of(), 50_000)
+        assertThat(new JobDetailsMerger(STATE, List.of())
+                        .mergeDetails(job, 50_000)
                         .getStatus()
                         .getFreshnessMs())
                 .isEqualTo(40_000);
     }
 
     private static JobStatus mergeStatus(LocalStatus... reports) {
-        return JobDetailsMerger.mergeDetails(STATE, JOB, List.of(reports), 0).getStatus();
+        return new JobDetailsMerger(STATE, List.of(reports))
+                .mergeDetails(JOB, 0)
+                .getStatus();
     }
 
     private static LocalStatus createReport(long term, long preparedEpoch, String blockedBy) {

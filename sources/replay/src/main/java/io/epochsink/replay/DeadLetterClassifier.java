@@ -49,8 +49,7 @@ final class DeadLetterClassifier {
     private final boolean isComplete;
 
     private final SupersededEpochs supersededEpochs;
-    private final Supplier<Map<Long, EntryReference>> committedEpochs =
-            Suppliers.memoize(this::readCommittedEpochs)::get;
+    private final Supplier<Map<Long, EntryReference>> committedEpochs = Suppliers.memoize(this::readCommittedEpochs);
     private final Supplier<Long> ledgerFloor;
     private final Map<Long, Optional<ReplayedOffsets>> offsetsByEpoch = new HashMap<>();
 
@@ -61,7 +60,7 @@ final class DeadLetterClassifier {
         LoadedTable table = reader.table();
         ledger = new DeadLetterLedger(reader.storage());
         ledgerFloor = Suppliers.memoize(() ->
-                Ledger.openAt(reader.storage(), committed.ledgerLocation()).readFloor())::get;
+                Ledger.openAt(reader.storage(), committed.ledgerLocation()).readFloor());
         rowCounts = reader.countRowsByEpoch();
         lastPublishedEpoch = committed.deadLetterCount() == 0
                 ? 0

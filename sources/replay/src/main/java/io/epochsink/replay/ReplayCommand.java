@@ -96,10 +96,10 @@ public final class ReplayCommand implements Callable<Integer> {
         Map<String, String> catalogProperties = catalogOptions.loadProperties();
         try (AdminClient admin = connection.openForChange();
                 CatalogClient catalog = new CatalogClient(catalogProperties);
-                ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties)) {
+                ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties, catalog.getCredentials())) {
             JobSpec spec = admin.getJob(job).getSpec();
-            ObjectStorage storage = sharedStorage.withProperties(
-                    () -> catalog.getStorageProperties(TableDefinition.parseIdentifier(spec.getTable())));
+            ObjectStorage storage = sharedStorage.withProperties(() ->
+                    catalog.getStoragePropertiesWithDeadLetters(TableDefinition.parseIdentifier(spec.getTable())));
             // First, because it follows the main table and so must not be the newer of the two.
             LoadedTable deadLetters =
                     loadDeadLetterTable(catalog, sharedStorage, DeadLetterTable.getTableName(spec.getTable()));
@@ -204,6 +204,10 @@ public final class ReplayCommand implements Callable<Integer> {
                 "job %s has a source of type %s; expected kafka or jsonl",
                 job,
                 spec.getSource().getType());
+        checkArgument(
+                !spec.hasDeduplication(),
+                "job %s has deduplicate, and a replay cannot compare its records with the job's keys; send the records to the source again, because a dead letter does not claim its key",
+                job);
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);

@@ -28,6 +28,7 @@ public final class FakeSliceWriter implements SliceWriter {
     private CompletableFuture<Void> writable = new CompletableFuture<>();
     private CompletableFuture<Void> nextSave = new CompletableFuture<>();
     private int refusalCount;
+    private int maxBatchRecordCount;
     private int caughtUpCount;
     private boolean isRevoked;
 
@@ -95,6 +96,16 @@ public final class FakeSliceWriter implements SliceWriter {
 
     public synchronized int getRefusalCount() {
         return refusalCount;
+    }
+
+    public synchronized int getMaxBatchRecordCount() {
+        return maxBatchRecordCount;
+    }
+
+    @Override
+    public synchronized AppendResult tryAppend(RecordBatch batch) {
+        maxBatchRecordCount = Math.max(maxBatchRecordCount, batch.getRecordCount());
+        return SliceWriter.super.tryAppend(batch);
     }
 
     public synchronized int getCaughtUpCount() {

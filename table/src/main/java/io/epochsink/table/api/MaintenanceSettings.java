@@ -3,6 +3,7 @@ package io.epochsink.table.api;
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collections;
@@ -14,9 +15,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** The maintenance settings in a table's properties. docs/maintenance.md describes each. */
-public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup cleanup, Duration maxPause) {
+public record MaintenanceSettings(
+        Expiry expiry, Rewrites rewrites, Cleanup cleanup, CommitLog commitLog, Duration maxPause) {
+    private static final Pattern FLAG_VALUE = Pattern.compile("(?i)true|false");
+    private static final Set<String> KEYS = listKeys();
+
     public static final MaintenanceSettings DISABLED =
             parseProperties(Map.of("epochsink.maintenance.enabled", "false"));
 
@@ -39,6 +45,9 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
      *
      * @param interval the longest time for which new files wait for a rewrite
      * @param leaseCommitCount the number of commits within which a rewrite must finish
+     * @param keyRangeFileCount how many final files of a partition are sorted together, or 0. A lookup then reads one row group
+     *     for that many files. It is off by default, because it doubles the cost of compaction; turn it on for a sorted table
+     *     with frequent lookups. See journal/key-range-pass.md.
      */
     public record Rewrites(
             boolean mergesManifests,
@@ -46,7 +55,8 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
             boolean chainsSnapshots,
             Duration interval,
             long leaseCommitCount,
-            long targetFileBytes) {}
+            long targetFileBytes,
+            int keyRangeFileCount) {}
 
     /**
      * Orphan removal and ledger trimming.
@@ -74,13 +84,25 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
         }
     }
 
+    /** The commit log. One of its snapshots covers at most {@code interval}. */
+    public record CommitLog(boolean enabled, Duration interval) {}
+
+    /** Returns whether the log is enabled, and the files of an interval outlive it by enough time to be logged and read. */
+    public boolean isCommitLogActive() {
+        return commitLog.enabled() && cleanup.gracePeriod().dividedBy(4).compareTo(commitLog.interval()) >= 0;
+    }
+
     /** A task that the property {@code epochsink.NAME.enabled} turns off. */
     public enum Task {
         EXPIRY,
         MANIFEST_MERGE,
         COMPACTION,
         ORPHAN_REMOVAL,
-        LEDGER_TRIMMING;
+        LEDGER_TRIMMING,
+        COMMIT_LOG;
+
+        private final Pattern keyPrefix = Pattern.compile("epochsink\\.(maintenance|%s%s)\\b"
+                .formatted(getName(), name().equals("COMPACTION") ? "|rewrite|manifest-merge" : ""));
 
         public String getName() {
             return name().toLowerCase(Locale.ROOT).replace('_', '-');
@@ -95,11 +117,9 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
 
         /** Describes a property that has no effect, although its name starts like that of a setting of this task. */
         public Optional<String> findUnknownProperty(Map<String, String> properties) {
-            Set<String> known = listKeys();
-            String prefixes = "epochsink\\.(maintenance|%s%s)\\b.*"
-                    .formatted(getName(), this == COMPACTION ? "|rewrite|manifest-merge" : "");
+            Set<String> known = KEYS;
             return properties.keySet().stream()
-                    .filter(key -> key.matches(prefixes) && !known.contains(key))
+                    .filter(key -> keyPrefix.matcher(key).lookingAt() && !known.contains(key))
                     .sorted()
                     .findFirst()
                     .map(key -> "The table property %s is unknown and has no effect; did you mean %s?"
@@ -128,7 +148,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
 
     /** Returns whether {@code key} is a property that {@link #parseProperties} reads. */
     public static boolean isSetting(String key) {
-        return listKeys().contains(key);
+        return KEYS.contains(key);
     }
 
     private static Set<String> listKeys() {
@@ -158,13 +178,17 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
                         reader.readFlag("epochsink.rewrite.chain-snapshots"),
                         reader.readDuration("epochsink.rewrite.interval-ms", Duration.ofSeconds(10), 0),
                         reader.readNumber("epochsink.rewrite.lease-commits", 10_000, 1),
-                        reader.readNumber("write.target-file-size-bytes", 512L << 20, 1)),
+                        reader.readNumber("write.target-file-size-bytes", 512L << 20, 1),
+                        Ints.saturatedCast(reader.readNumber("epochsink.compaction.key-range-files", 0, 0))),
                 new Cleanup(
                         reader.isEnabled(Task.ORPHAN_REMOVAL),
                         Task.ORPHAN_REMOVAL.listOwnFlags().stream().allMatch(reader::readFlag),
                         reader.readDuration("epochsink.orphan-removal.grace-period-ms", Duration.ofHours(24), 0),
                         reader.isEnabled(Task.LEDGER_TRIMMING),
                         reader.readDuration("epochsink.ledger-trimming.retention-ms", Duration.ofDays(7), 0)),
+                new CommitLog(
+                        reader.isEnabled(Task.COMMIT_LOG),
+                        reader.readDuration("epochsink.commit-log.interval-ms", Duration.ofMinutes(1), 100)),
                 reader.readDuration("epochsink.external-commits.max-pause-ms", Duration.ofSeconds(30), 0));
     }
 
@@ -180,7 +204,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
         /** Every flag is true by default. */
         boolean readFlag(String key) {
             String value = readText(key, "true");
-            if (!value.matches("(?i)true|false")) {
+            if (!FLAG_VALUE.matcher(value).matches()) {
                 throw refuseValue(key, "true or false");
             }
             return Boolean.parseBoolean(value);

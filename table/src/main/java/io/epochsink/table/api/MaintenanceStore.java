@@ -18,7 +18,7 @@ public interface MaintenanceStore {
      * A manifest of the head of {@code main}.
      *
      * @param level how many rewrites produced it: 0 for an epoch's manifest and for another client's
-     * @param hasWritableSpec false if engines disagree on the encoding of its partition values
+     * @param hasWritableSpec false if engines disagree on the encoding of its partition values, or it still lacks its row ids
      */
     record LiveManifest(ManifestInfo info, int level, boolean hasWritableSpec) {}
 
@@ -120,6 +120,11 @@ public interface MaintenanceStore {
     /** Records in that ledger that the entries before {@code firstEpoch} may be missing, unless it has a later floor. */
     CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch);
 
-    /** The only operation that deletes files. A missing file is no error. */
+    /** Returns nothing if this store keeps no commit log. */
+    default Optional<CommitLogStore> findCommitLogStore() {
+        return Optional.empty();
+    }
+
+    /** The only operation that deletes the table's files. A missing file is no error. */
     CompletableFuture<Void> deleteFiles(List<String> locations);
 }

@@ -11,6 +11,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.Limits;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableVersion;
@@ -33,6 +34,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -46,13 +50,14 @@ final class DeletedJobAuditor {
     private DeletedJobAuditor() {}
 
     /** Returns a message for each shortfall that a copy of the table could explain. */
-    static List<String> auditDeletedJobs(ObjectStorage storage, TableClient client, LoadedTable table) {
+    static List<String> auditDeletedJobs(
+            ObjectStorage storage, TableClient client, LoadedTable table, Executor executor) {
         Map<String, JobRecord> recordsByLocation = new TreeMap<>(Maps.filterValues(
-                new JobRecordMigration(client.openJobRecords(table, Runnable::run), table, client.getCatalogId())
+                new JobRecordMigration(client.openJobRecords(table, executor), table, client.getCatalogId())
                         .readRecords(),
                 record ->
                         record.identity().tableUuid().equals(table.getMetadata().uuid())));
-        recordsByLocation.putAll(readLedgerEnds(storage, table, recordsByLocation.values()));
+        recordsByLocation.putAll(readLedgerEnds(storage, table, recordsByLocation.values(), executor));
         // A job may have saved epochs, or been deleted, since the first load.
         if (!(client.loadTable() instanceof LoadedTable current)) {
             return List.of();
@@ -82,12 +87,13 @@ final class DeletedJobAuditor {
      * once the epoch {@code 2 * max_snapshots_per_request} before it is saved.
      */
     private static Map<String, JobRecord> readLedgerEnds(
-            ObjectStorage storage, LoadedTable table, Collection<JobRecord> records) {
-        Map<String, JobRecord> bounds = new TreeMap<>();
+            ObjectStorage storage, LoadedTable table, Collection<JobRecord> records, Executor executor) {
+        Map<String, JobRecord> bounds = new ConcurrentHashMap<>();
         if (!table.getName().equals(table.getMetadata().property(TableVersion.OWNER_TABLE_PROPERTY, table.getName()))) {
             // The ledgers of a copy continue with the epochs of its owner.
             return bounds;
         }
+        List<CompletableFuture<Void>> reads = new ArrayList<>();
         Multimaps.index(records, record -> record.identity().ledgerDirectory())
                 .asMap()
                 .forEach((directory, history) -> {
@@ -95,14 +101,17 @@ final class DeletedJobAuditor {
                     long knownEpoch = history.stream()
                             .mapToLong(other -> other.saved().epoch())
                             .reduce(hasWatermark(table, record) ? getWatermarkEpoch(table, record) : 0, Math::max);
-                    findSavedPosition(new Ledger(storage, directory), knownEpoch)
-                            .ifPresent(saved -> bounds.put(
-                                    directory,
-                                    new JobRecord(
-                                            record.generation(),
-                                            record.identity(),
-                                            new JobRecord.Event(JobRecord.State.ACTIVE, 0, saved))));
+                    reads.add(CompletableFuture.runAsync(
+                            () -> findSavedPosition(new Ledger(storage, directory), knownEpoch)
+                                    .ifPresent(saved -> bounds.put(
+                                            directory,
+                                            new JobRecord(
+                                                    record.generation(),
+                                                    record.identity(),
+                                                    new JobRecord.Event(JobRecord.State.ACTIVE, 0, saved)))),
+                            executor));
                 });
+        reads.forEach(Prefetcher::awaitResult);
         return bounds;
     }
 

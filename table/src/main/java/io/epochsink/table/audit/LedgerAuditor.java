@@ -25,6 +25,7 @@ final class LedgerAuditor {
 
     private final String job;
     private final JobWatermark watermark;
+    private final ObjectStorage storage;
     private final Ledger ledger;
     private final Set<Long> epochsOfInterest;
     private final long floor;
@@ -36,6 +37,7 @@ final class LedgerAuditor {
 
     /** The watermark's epoch is after 0. */
     LedgerAuditor(ObjectStorage storage, String job, JobWatermark watermark, Set<Long> epochsOfInterest) {
+        this.storage = storage;
         this.job = job;
         this.watermark = watermark;
         this.epochsOfInterest = epochsOfInterest;
@@ -44,7 +46,9 @@ final class LedgerAuditor {
     }
 
     /** Throws {@link DiscrepancyException} for the earliest epoch that has one. */
-    Result auditLedger(Executor executor) {
+    Result auditLedger(Executor executor, AuditProgress progress) {
+        long firstEpoch = Math.max(1, floor);
+        progress.addExpectedEntries(watermark.epoch() - firstEpoch + 1);
         List<CompletableFuture<Void>> segments = new ArrayList<>();
         EntryReference next = Ledger.createReference(watermark.epoch(), watermark.decodeDigest());
         while (next.getEpoch() >= floor) {
@@ -55,6 +59,7 @@ final class LedgerAuditor {
             }
             if (first.getEpoch() == watermark.epoch()) {
                 checkWatermark(entry);
+                new KeyAuditor(storage, entry).auditKeys(executor);
             }
             StoreState state = entry.getPreviousState();
             EntryReference end = state.getSkipReferencesCount() == 0
@@ -64,7 +69,12 @@ final class LedgerAuditor {
                 violations.put(first.getEpoch(), "its skip reference names epoch " + end.getEpoch());
                 break;
             }
-            segments.add(CompletableFuture.runAsync(() -> auditSegment(first, end), executor));
+            segments.add(CompletableFuture.runAsync(
+                    () -> {
+                        auditSegment(first, end);
+                        progress.addCheckedEntries(first.getEpoch() - Math.max(end.getEpoch(), firstEpoch - 1));
+                    },
+                    executor));
             next = end;
         }
         segments.forEach(CompletableFuture::join);

@@ -12,7 +12,6 @@ import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -20,6 +19,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.apache.iceberg.Snapshot;
 
 /** Checks the retained snapshots of {@code main} against the ledger. */
@@ -27,7 +29,8 @@ final class SnapshotAuditor {
     private final LoadedTable table;
     private final ObjectStorage storage;
     private final List<Snapshot> oldestFirst;
-    private final Map<Long, List<ManifestInfo>> addedManifests = new HashMap<>();
+    private final Map<Long, List<ManifestInfo>> addedManifests = new ConcurrentHashMap<>();
+    private final Map<Long, RuntimeException> prefetchFailures = new ConcurrentHashMap<>();
 
     private final TableClient client;
     private LoadedTable latestTable;
@@ -41,6 +44,24 @@ final class SnapshotAuditor {
                 .filter(snapshot -> Summaries.isOwnSnapshot(snapshot) && table.isOnMain(snapshot.sequenceNumber()))
                 .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
                 .toList();
+    }
+
+    /** Reads the manifest lists of the snapshots with epochs in parallel. {@link #checkManifests} gets the failure of a read. */
+    void prefetchManifests(Executor executor) {
+        oldestFirst.stream()
+                .filter(snapshot -> table.getJobNames().stream()
+                        .anyMatch(job -> Summaries.findEpoch(snapshot, job).isPresent()))
+                .map(snapshot -> CompletableFuture.runAsync(() -> prefetchManifestList(snapshot), executor))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private void prefetchManifestList(Snapshot snapshot) {
+        try {
+            var unused = readAddedManifests(snapshot);
+        } catch (RuntimeException error) {
+            prefetchFailures.put(snapshot.snapshotId(), error);
+        }
     }
 
     /**
@@ -94,8 +115,9 @@ final class SnapshotAuditor {
             }
             List<String> expected =
                     manifest.hasManifest() ? List.of(describeManifest(manifest.getManifest())) : List.of();
+            String directory = "/" + watermark.jobUuid() + "/";
             List<String> actual = manifests.get().stream()
-                    .filter(added -> added.getLocation().contains("/" + watermark.jobUuid() + "/"))
+                    .filter(added -> added.getLocation().contains(directory))
                     .map(SnapshotAuditor::describeManifest)
                     .toList();
             if (!actual.equals(expected)) {
@@ -130,12 +152,20 @@ final class SnapshotAuditor {
     }
 
     private List<ManifestInfo> readAddedManifests(Snapshot snapshot) {
-        return addedManifests.computeIfAbsent(
-                snapshot.snapshotId(),
-                id -> new SnapshotTotals(storage, table.getName(), table.getMetadata())
-                        .readRetainedList(snapshot).stream()
-                                .filter(manifest -> manifest.getSnapshotId() == id)
-                                .toList());
+        long id = snapshot.snapshotId();
+        RuntimeException failure = prefetchFailures.remove(id);
+        if (failure != null) {
+            throw failure;
+        }
+        List<ManifestInfo> added = addedManifests.get(id);
+        if (added == null) {
+            added = new SnapshotTotals(storage, table.getName(), table.getMetadata())
+                    .readRetainedList(snapshot).stream()
+                            .filter(manifest -> manifest.getSnapshotId() == id)
+                            .toList();
+            addedManifests.put(id, added);
+        }
+        return added;
     }
 
     private static String describeManifest(ManifestInfo manifest) {

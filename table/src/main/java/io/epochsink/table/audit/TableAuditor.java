@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
 import io.epochsink.storage.ThreadPools;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
@@ -20,6 +21,7 @@ import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.MissingEpochs;
 import io.epochsink.table.metadata.SupersededEpochs;
+import io.epochsink.table.v1.LedgerEntry;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -41,20 +43,37 @@ import org.jspecify.annotations.Nullable;
 
 /** Audits a table and its dead-letter table, and reports each part that agrees with the ledger as one line. */
 public final class TableAuditor {
+    /** A day of 60 jobs has 5 million ledger entries. At 25 ms for each read, this many threads take six minutes. */
+    private static final int LEDGER_THREAD_COUNT = 384;
+
+    /** Fewer, because a manifest can have several megabytes. */
     private static final int THREAD_COUNT = 32;
+
+    /** The jobs whose chains of skip references are followed at once. */
+    private static final Prefetcher.Window JOB_WINDOW = new Prefetcher.Window(64, Long.MAX_VALUE);
+
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final int MAX_READ_COUNT = 3;
     /** Exceeds every difference between time zones, and every plausible error of a clock. */
     private static final Duration MAX_SOURCE_TIME_LEAD = Duration.ofDays(1);
 
+    private record JobLedger(Map<Long, Snapshot> epochSnapshots, LedgerAuditor.Result result) {}
+
     private final CatalogClient catalog;
     private final ObjectStorage storage;
     private final Consumer<String> output;
+    private Consumer<String> progressOutput = line -> {};
     private boolean hasUnverifiedRows;
 
     public TableAuditor(CatalogClient catalog, ObjectStorage storage, Consumer<String> output) {
         this.catalog = catalog;
         this.storage = storage;
         this.output = output;
+    }
+
+    /** {@code listener} receives a line every few seconds while ledgers are read, on any thread. */
+    public void setProgressListener(Consumer<String> listener) {
+        progressOutput = listener;
     }
 
     /**
@@ -100,7 +119,7 @@ public final class TableAuditor {
             auditBothTables(mainName, options, executor);
             return;
         }
-        for (String message : DeletedJobAuditor.auditDeletedJobs(storage, client, table)) {
+        for (String message : DeletedJobAuditor.auditDeletedJobs(storage, client, table, executor)) {
             hasUnverifiedRows = true;
             output.accept(message);
         }
@@ -112,12 +131,13 @@ public final class TableAuditor {
                             .formatted(name, TableProperties.UPSERT_ENABLED));
         }
         SnapshotAuditor snapshots = new SnapshotAuditor(client, table, storage);
-        table.getJobNames().forEach(job -> auditJob(table, job, snapshots, executor));
+        snapshots.prefetchManifests(executor);
+        auditJobs(table, snapshots);
         runWithReloads(
                 client,
                 table,
                 version -> auditFiles(client, version, auditReplays(version, options), options, executor));
-        auditRepeatedInput(table);
+        auditRepeatedInput(table, executor);
         DeadLetterAuditor.auditDeadLetters(
                 new DeadLetterLedger(storage), table, deadLetters, deadLetterClient, options.publicationTimeout());
         if (deadLetterClient.loadTable() instanceof LoadedTable loaded
@@ -214,22 +234,52 @@ public final class TableAuditor {
         }
     }
 
-    private void auditJob(LoadedTable table, String job, SnapshotAuditor snapshots, Executor executor) {
+    /** Reads the ledgers in parallel, and reports the jobs in order. */
+    private void auditJobs(LoadedTable table, SnapshotAuditor snapshots) {
+        List<String> jobs = List.copyOf(table.getJobNames());
+        AuditProgress progress = new AuditProgress(progressOutput, PROGRESS_INTERVAL);
+        ExecutorService jobThreads = ThreadPools.createElasticPool("audit-job", JOB_WINDOW.maxCount());
+        ExecutorService segmentThreads = ThreadPools.createElasticPool("audit-ledger", LEDGER_THREAD_COUNT);
+        try (Prefetcher<String, Optional<JobLedger>> ledgers = new Prefetcher<>(
+                jobs,
+                job -> 0,
+                job -> auditLedger(table, job, snapshots, segmentThreads, progress),
+                JOB_WINDOW,
+                jobThreads)) {
+            for (String job : jobs) {
+                ledgers.takeNext()
+                        .ifPresentOrElse(
+                                ledger -> reportJob(table, job, snapshots, ledger),
+                                () -> output.accept("job " + job + ": no epoch"));
+            }
+        } finally {
+            jobThreads.shutdownNow();
+            segmentThreads.shutdownNow();
+        }
+    }
+
+    /** Returns nothing if the job has no epoch. */
+    private Optional<JobLedger> auditLedger(
+            LoadedTable table, String job, SnapshotAuditor snapshots, Executor executor, AuditProgress progress) {
         Watermark position = table.findWatermark(job).orElseThrow();
         if (position.isRolledBack()) {
             throw new DiscrepancyException(table.describeRollback(table.getName(), job));
         }
         JobWatermark watermark = requireNonNull(table.getWatermarks().get(job));
-
         if (watermark.epoch() == 0) {
-            output.accept("job " + job + ": no epoch");
-            return;
+            return Optional.empty();
         }
         auditSourceTime(table, job, watermark.sourceTime());
         Map<Long, Snapshot> epochSnapshots = snapshots.findEpochSnapshots(job, watermark);
-        LedgerAuditor.Result ledger =
-                new LedgerAuditor(storage, job, watermark, epochSnapshots.keySet()).auditLedger(executor);
-        int checkedCount = snapshots.checkManifests(job, watermark, epochSnapshots, ledger.manifests());
+        return Optional.of(new JobLedger(
+                epochSnapshots,
+                new LedgerAuditor(storage, job, watermark, epochSnapshots.keySet()).auditLedger(executor, progress)));
+    }
+
+    private void reportJob(LoadedTable table, String job, SnapshotAuditor snapshots, JobLedger jobLedger) {
+        JobWatermark watermark = requireNonNull(table.getWatermarks().get(job));
+        LedgerAuditor.Result ledger = jobLedger.result();
+        int checkedCount = snapshots.checkManifests(job, watermark, jobLedger.epochSnapshots(), ledger.manifests());
         long rowCount = watermark.rowCount();
         for (MissingEpochs range : table.getHistory().listLostEpochs()) {
             if (range.jobUuid().equals(watermark.jobUuid())) {
@@ -249,12 +299,20 @@ public final class TableAuditor {
                                 watermark.deadLetterCount()));
     }
 
-    private void auditRepeatedInput(LoadedTable table) {
+    private void auditRepeatedInput(LoadedTable table, ExecutorService executor) {
         RepeatedInputAuditor auditor = new RepeatedInputAuditor();
-        table.getWatermarks().values().stream()
+        List<JobWatermark> watermarks = table.getWatermarks().values().stream()
                 .filter(watermark -> watermark.epoch() > 0)
-                .forEach(watermark -> auditor.auditJob(Ledger.openAt(storage, watermark.ledger())
-                        .readEntry(Ledger.createReference(watermark.epoch(), watermark.decodeDigest()))));
+                .toList();
+        try (Prefetcher<JobWatermark, LedgerEntry> entries = new Prefetcher<>(
+                watermarks,
+                watermark -> 0,
+                watermark -> Ledger.openAt(storage, watermark.ledger())
+                        .readEntry(Ledger.createReference(watermark.epoch(), watermark.decodeDigest())),
+                JOB_WINDOW,
+                executor)) {
+            watermarks.forEach(watermark -> auditor.auditJob(entries.takeNext()));
+        }
     }
 
     /** Returns how many rolled-back replayed rows it accounts for. With {@code --deleted-rows}, the missing ones count against that number. */

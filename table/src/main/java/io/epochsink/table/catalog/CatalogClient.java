@@ -4,12 +4,18 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
+import com.google.common.util.concurrent.Striped;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.runtime.Secrets;
+import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.StateLocation;
+import io.epochsink.storage.StorageProperties;
+import io.epochsink.storage.credentials.CredentialCache;
+import io.epochsink.storage.credentials.TableCredentials;
 import io.epochsink.table.api.UnreadableMetadataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -25,7 +31,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
@@ -37,6 +45,8 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * An Iceberg catalog, configured by its standard properties. It connects at the first call. Methods are thread-safe,
@@ -52,6 +62,7 @@ public final class CatalogClient implements AutoCloseable {
 
     private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 403, 419);
     private static final int FORBIDDEN = 403;
+    private static final int CREATION_LOCK_COUNT = 1 << 16;
     private static final int MAX_VERIFYING_LOAD_COUNT = 3;
     private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(2);
 
@@ -61,12 +72,18 @@ public final class CatalogClient implements AutoCloseable {
     /** Longer than the timeout of any call that is in flight on a replaced connection. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(90);
 
+    private static final Duration MISSING_TABLE_RECHECK_INTERVAL = Duration.ofSeconds(2);
+
+    private final Supplier<String> id = Suppliers.memoize(this::computeId)::get;
+
     private final Map<String, String> properties;
     private final Optional<StateLocation> stateLocation;
     private final ReentrantLock connectLock = new ReentrantLock();
     private final AtomicReference<@Nullable CatalogConnection> connection = new AtomicReference<>();
     private final Set<String> authorizedActions = ConcurrentHashMap.newKeySet();
     private final Map<TableIdentifier, StorageConfig> storageConfigs = new ConcurrentHashMap<>();
+    private final CredentialCache credentials = new CredentialCache((table, unused) -> loadCredentials(table));
+    private final Striped<Lock> creationLocks = Striped.lazyWeakLock(CREATION_LOCK_COUNT);
     private volatile long connectedNanos;
     private volatile boolean closed;
 
@@ -106,6 +123,10 @@ public final class CatalogClient implements AutoCloseable {
 
     /** Returns {@link #ID_PROPERTY}, by default a hash of the catalog's address and warehouse. That omits the parameters of the address, which can hold credentials. */
     public String getId() {
+        return id.get();
+    }
+
+    private String computeId() {
         String explicitId = properties.get(ID_PROPERTY);
         if (explicitId != null) {
             return explicitId;
@@ -152,6 +173,39 @@ public final class CatalogClient implements AutoCloseable {
         return storageConfigs.getOrDefault(table, StorageConfig.EMPTY).getValidProperties(table.toString());
     }
 
+    /** Like {@link #getStorageProperties}, for a storage that also reads the files of the table's dead-letter table. */
+    public List<StorageProperty> getStoragePropertiesWithDeadLetters(TableIdentifier table) {
+        return usesVendedCredentials()
+                ? StorageProperties.addCredentialTable(
+                        getStorageProperties(table), DeadLetterTable.getTableName(table.toString()))
+                : getStorageProperties(table);
+    }
+
+    /** Returns whether the properties ask the catalog to vend storage credentials. */
+    public boolean usesVendedCredentials() {
+        return isRestCatalog() && RestConnection.requestsVendedCredentials(properties);
+    }
+
+    /** Returns the storage credentials that the catalog vends, by table. */
+    public CredentialCache getCredentials() {
+        return credentials;
+    }
+
+    private TableCredentials loadCredentials(String table) {
+        TableCredentials none = new TableCredentials(List.of(), MISSING_TABLE_RECHECK_INTERVAL);
+        // Another node may have other properties. An empty result would make its writers use their own credentials.
+        checkState(usesVendedCredentials(), "the catalog properties of this node do not ask for vended credentials");
+        CatalogConnection catalog = getConnection();
+        try {
+            return catalog.loadCredentials(TableIdentifier.parse(table)).orElse(none);
+        } catch (RuntimeException e) {
+            if (getHttpStatus(e) == CatalogConnection.NOT_FOUND) {
+                return none;
+            }
+            throw handleFailure(catalog, "load table " + table + " from", e);
+        }
+    }
+
     /** Creates a table and its namespace. It is not an error if either exists. */
     public void createTable(Namespace namespace, CreateTableRequest request) {
         CatalogConnection catalog = getConnection();
@@ -167,7 +221,7 @@ public final class CatalogClient implements AutoCloseable {
                 }
                 for (int length = 1; length <= namespace.length(); length++) {
                     Namespace prefix = Namespace.of(Arrays.copyOf(namespace.levels(), length));
-                    runCreation(() -> catalog.createNamespace(prefix));
+                    runCreation(() -> runExclusively(prefix, () -> catalog.createNamespace(prefix)));
                 }
                 runTableCreation(catalog, table, request);
             }
@@ -341,17 +395,37 @@ public final class CatalogClient implements AutoCloseable {
     }
 
     private static int getHttpStatus(Throwable failure) {
-        return failure instanceof CatalogException exception ? exception.getHttpStatus() : 0;
+        if (failure instanceof CatalogException exception) {
+            return exception.getHttpStatus();
+        }
+        // Iceberg's Glue catalog passes on or wraps the AWS SDK's exception. Object storage has its own backoff.
+        return Throwables.getCausalChain(failure).stream()
+                        .anyMatch(cause -> cause instanceof AwsServiceException refusal
+                                && !(cause instanceof S3Exception)
+                                && refusal.isThrottlingException())
+                ? CatalogConnection.TOO_MANY_REQUESTS
+                : 0;
     }
 
     private void runTableCreation(CatalogConnection catalog, TableIdentifier table, CreateTableRequest request) {
         try {
-            catalog.createTable(table.namespace(), request);
+            runExclusively(table, () -> catalog.createTable(table.namespace(), request));
         } catch (CatalogException e) {
             if (e.getHttpStatus() != CatalogConnection.CONFLICT
                     || loadTable(table, null).isEmpty()) {
                 throw e;
             }
+        }
+    }
+
+    /** Unity Catalog 0.8 can accept two concurrent creations of one table, and then fails every load of it. */
+    private void runExclusively(Object name, Runnable creation) {
+        Lock lock = creationLocks.get(name);
+        lock.lock();
+        try {
+            creation.run();
+        } finally {
+            lock.unlock();
         }
     }
 

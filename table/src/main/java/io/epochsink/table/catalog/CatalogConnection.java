@@ -1,6 +1,8 @@
 package io.epochsink.table.catalog;
 
+import io.epochsink.storage.credentials.TableCredentials;
 import java.io.Closeable;
+import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -12,9 +14,15 @@ import org.jspecify.annotations.Nullable;
 interface CatalogConnection extends Closeable {
     int NOT_FOUND = 404;
     int CONFLICT = 409;
+    int TOO_MANY_REQUESTS = 429;
 
     /** Returns {@code previous} if the table has not changed since. */
     CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous);
+
+    /** Returns nothing if this kind of catalog vends no storage credentials. */
+    default Optional<TableCredentials> loadCredentials(TableIdentifier table) {
+        return Optional.empty();
+    }
 
     void createNamespace(Namespace namespace);
 

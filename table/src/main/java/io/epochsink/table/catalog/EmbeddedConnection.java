@@ -10,6 +10,7 @@ import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.catalog.Catalog;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SupportsNamespaces;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EmbeddedConnection implements CatalogConnection {
     private final Catalog catalog;
+    private final Map<TableIdentifier, TableOperations> idleOperations = new ConcurrentHashMap<>();
     private final Map<TableIdentifier, StorageRequests> requestsByTable = new ConcurrentHashMap<>();
 
     EmbeddedConnection(Map<String, String> properties) {
@@ -44,10 +46,8 @@ final class EmbeddedConnection implements CatalogConnection {
     @Override
     public CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous) {
         try {
-            TableMetadata metadata = getStorageRequests(table)
-                    .runCatalogCall(() -> ((HasTableOperations) catalog.loadTable(table))
-                            .operations()
-                            .current());
+            TableMetadata metadata =
+                    getStorageRequests(table).runCatalogCall(() -> loadMetadata(table, previous != null));
             return new CatalogTable(metadata, null, StorageConfig.EMPTY);
         } catch (NoSuchTableException e) {
             throw new CatalogException(String.valueOf(e.getMessage()), NOT_FOUND);
@@ -91,6 +91,29 @@ final class EmbeddedConnection implements CatalogConnection {
     public void close() throws IOException {
         if (catalog instanceof Closeable closeable) {
             closeable.close();
+        }
+    }
+
+    /** A refresh reads the metadata file only if its location has changed. */
+    private TableMetadata loadMetadata(TableIdentifier table, boolean mayRefresh) {
+        // An instance is not thread-safe, so a load takes it out of the map.
+        TableOperations operations = mayRefresh ? idleOperations.remove(table) : null;
+        if (operations == null || !tryRefresh(operations)) {
+            operations = ((HasTableOperations) catalog.loadTable(table)).operations();
+        }
+        TableMetadata metadata = operations.current();
+        if (mayRefresh) {
+            idleOperations.put(table, operations);
+        }
+        return metadata;
+    }
+
+    /** Returns false if the table was dropped, or has another UUID. */
+    private static boolean tryRefresh(TableOperations operations) {
+        try {
+            return operations.refresh() != null;
+        } catch (IllegalStateException | NoSuchTableException e) {
+            return false;
         }
     }
 

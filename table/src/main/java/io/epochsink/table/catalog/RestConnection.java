@@ -2,9 +2,11 @@ package io.epochsink.table.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.epochsink.storage.HttpProxies;
+import io.epochsink.storage.credentials.TableCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -14,6 +16,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,8 +42,10 @@ import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.EnvironmentUtil;
+import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestConnection implements CatalogConnection {
     private static final String SOCKET_TIMEOUT = "rest.client.socket-timeout-ms";
+    private static final String DELEGATION_HEADER = "header.X-Iceberg-Access-Delegation";
     private static final String PROXY_PREFIX = "rest.client.proxy.";
     /** Vended credentials differ in every response, and have no effect on catalog requests. */
     private static final Pattern STORAGE_PROPERTY = Pattern.compile("(s3|gcs|adls)\\..*|expiration-time");
@@ -56,7 +62,8 @@ final class RestConnection implements CatalogConnection {
     private static final String NESSIE_CATALOG_KEY = "nessie.is-nessie-catalog";
     private static final String NESSIE_COMMIT_PROPERTY = "nessie.commit.id";
 
-    private static final int TOO_MANY_REQUESTS = 429;
+    private static final String LOCATION = "location";
+    private static final int BAD_REQUEST = 400;
     private static final int UNAUTHORIZED = 401;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(40);
@@ -99,6 +106,7 @@ final class RestConnection implements CatalogConnection {
 
     private final CloseableGroup resources;
     private final ConfigResponse catalogConfig;
+    private final boolean usesVendedCredentials;
     private final RESTClient readClient;
     private final RESTClient writeClient;
     private final ResourcePaths paths;
@@ -113,6 +121,7 @@ final class RestConnection implements CatalogConnection {
 
     private RestConnection(Map<String, String> localProperties, CloseableGroup resources) throws IOException {
         this.resources = resources;
+        usesVendedCredentials = requestsVendedCredentials(localProperties);
         authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
         resources.addCloseable(authManager);
         catalogConfig = fetchConfig(authManager, localProperties);
@@ -159,10 +168,26 @@ final class RestConnection implements CatalogConnection {
             return requireNonNull(previous, "The catalog returned no table metadata");
         }
         updateTableSession(table, response.config());
+        StorageConfig storageConfig = StorageConfig.parseResponses(catalogConfig, response.config());
         return new CatalogTable(
                 response.tableMetadata(),
                 headers.get("ETag"),
-                StorageConfig.parseResponses(catalogConfig, response.config()));
+                usesVendedCredentials ? storageConfig.withCredentialTable(table.toString()) : storageConfig);
+    }
+
+    /** Every catalog that vends credentials sends them with a table, whereas the endpoint {@code /credentials} is optional. */
+    @Override
+    public Optional<TableCredentials> loadCredentials(TableIdentifier table) {
+        LoadTableResponse response = readClient.get(
+                paths.table(table), Map.of("snapshots", "refs"), LoadTableResponse.class, Map.of(), ERROR_HANDLER);
+        return Optional.of(CredentialParser.parseCredentials(response, System.currentTimeMillis() + clockOffsetMillis));
+    }
+
+    /** Returns whether {@code properties} ask the catalog for storage credentials, as they do for Iceberg's own client. */
+    static boolean requestsVendedCredentials(Map<String, String> properties) {
+        return properties.entrySet().stream()
+                .anyMatch(property -> property.getKey().equalsIgnoreCase(DELEGATION_HEADER)
+                        && property.getValue().contains("vended-credentials"));
     }
 
     @Override
@@ -174,7 +199,38 @@ final class RestConnection implements CatalogConnection {
 
     @Override
     public void createTable(Namespace namespace, CreateTableRequest request) {
-        writeClient.post(paths.tables(namespace), request, null, Map.of(), ERROR_HANDLER);
+        try {
+            writeClient.post(paths.tables(namespace), request, null, Map.of(), ERROR_HANDLER);
+        } catch (CatalogException e) {
+            if (e.getHttpStatus() != BAD_REQUEST
+                    || !Ascii.toLowerCase(String.valueOf(e.getMessage())).contains(LOCATION)) {
+                throw e;
+            }
+            writeClient.post(
+                    paths.tables(namespace), addLocation(namespace, request, e), null, Map.of(), ERROR_HANDLER);
+        }
+    }
+
+    /** Glue chooses no location for a new table, and refuses a request without one. */
+    private CreateTableRequest addLocation(Namespace namespace, CreateTableRequest request, CatalogException refusal) {
+        String parent = readClient
+                .get(paths.namespace(namespace), GetNamespaceResponse.class, Map.of(), ERROR_HANDLER)
+                .properties()
+                .get(LOCATION);
+        if (Strings.isNullOrEmpty(parent)) {
+            throw new CatalogException(
+                    "%s; set the property %s of namespace %s, or create the table with another client"
+                            .formatted(refusal.getMessage(), LOCATION, namespace),
+                    BAD_REQUEST);
+        }
+        return CreateTableRequest.builder()
+                .withName(request.name())
+                .withLocation(LocationUtil.stripTrailingSlash(parent) + "/" + request.name())
+                .withSchema(request.schema())
+                .withPartitionSpec(request.spec())
+                .withWriteOrder(request.writeOrder())
+                .setProperties(new HashMap<>(request.properties()))
+                .build();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.Summaries;
 import java.time.Duration;
 import java.util.Comparator;
@@ -56,7 +57,7 @@ public final class TableVersions {
                 table.getHeadSnapshotId(),
                 snapshots,
                 describeReferences(metadata),
-                metadata.properties(),
+                describeProperties(metadata),
                 Maps.toMap(
                         table.getWatermarks().keySet(),
                         job -> table.findWatermark(job).orElseThrow()),
@@ -142,5 +143,14 @@ public final class TableVersions {
 
     private static @Nullable Duration toDuration(@Nullable Long millis) {
         return millis == null ? null : Duration.ofMillis(millis);
+    }
+
+    private static Map<String, String> describeProperties(TableMetadata metadata) {
+        return Manifests.hasRowLineage(metadata)
+                ? ImmutableMap.<String, String>builder()
+                        .putAll(metadata.properties())
+                        .put(TableVersion.FORMAT_VERSION_PROPERTY, Integer.toString(metadata.formatVersion()))
+                        .buildKeepingLast()
+                : metadata.properties();
     }
 }

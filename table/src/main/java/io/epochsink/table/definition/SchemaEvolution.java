@@ -121,7 +121,9 @@ public final class SchemaEvolution {
                         .allMatch(Boolean::booleanValue)
                 && fields.stream()
                         .skip(kept.size())
-                        .allMatch(field -> field.isOptional() && field.writeDefault() == null);
+                        // Readers give the initial default to each row of a file that lacks the field.
+                        .allMatch(field ->
+                                field.isOptional() && field.writeDefault() == null && field.initialDefault() == null);
     }
 
     private static TableMetadata applyUnion(String table, TableMetadata metadata, Schema requested) {

@@ -7,7 +7,6 @@ import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.Watermark;
@@ -23,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** The job records of all tables that have had one name. Methods block. */
-public record JobRecordStore(ObjectStorage storage, String directory, Executor executor) {
+public record JobRecordStore(ObjectStorage storage, String directory, Executor executor, JobRecordCache cache) {
     private static final int MAX_CONCURRENT_REQUESTS = 32;
     private static final String EXTENSION = ".job.json";
 
@@ -33,7 +32,12 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
     }
 
     public static JobRecordStore open(ObjectStorage storage, String ledgerRoot, String table, Executor executor) {
-        return new JobRecordStore(storage, ledgerRoot + "/jobs/" + hashText(table) + "/", executor);
+        return new JobRecordStore(
+                storage, ledgerRoot + "/jobs/" + hashText(table) + "/", executor, new JobRecordCache());
+    }
+
+    public JobRecordStore withCache(JobRecordCache sharedCache) {
+        return new JobRecordStore(storage, directory, executor, sharedCache);
     }
 
     /** Returns every record, by its location. */
@@ -98,10 +102,9 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
         Map<String, JobRecord> records = new ConcurrentSkipListMap<>();
         runInParallel(
                 Streams.stream(storage.listObjects(prefix))
-                        .map(StoredObject::location)
-                        .filter(location -> location.endsWith(EXTENSION))
+                        .filter(object -> object.location().endsWith(EXTENSION))
                         .toList(),
-                location -> records.put(location, readRecord(location)));
+                object -> records.put(object.location(), cache.getOrRead(object, () -> readRecord(object.location()))));
         return records;
     }
 

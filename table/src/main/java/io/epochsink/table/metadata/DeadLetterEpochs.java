@@ -29,7 +29,7 @@ public record DeadLetterEpochs(String tableUuid, List<Entry> jobs) {
         public Entry {
             requireNonNull(jobUuid, "job_uuid is missing");
             requireNonNull(ledger, "ledger is missing");
-            checkArgument(digest != null && digest.matches("([0-9a-f]{64})?"), "digest is not a SHA-256: %s", digest);
+            checkArgument(digest != null && JobWatermark.isDigest(digest), "digest is not a SHA-256: %s", digest);
         }
 
         Watermark toWatermark() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.epochsink.table.api.InvalidJobException;
 import java.time.Instant;
@@ -38,10 +39,13 @@ public record JobWatermark(
         @Nullable Republications republications) {
     public static final String PROPERTY_PREFIX = "epochsink.watermark.";
 
+    private static final CharMatcher HEX_DIGITS =
+            CharMatcher.inRange('0', '9').or(CharMatcher.inRange('a', 'f')).precomputed();
+
     public JobWatermark {
         requireNonNull(jobUuid, "job_uuid is missing");
         requireNonNull(ledger, "ledger is missing");
-        checkArgument(digest != null && digest.matches("([0-9a-f]{64})?"), "digest is not a SHA-256: %s", digest);
+        checkArgument(digest != null && isDigest(digest), "digest is not a SHA-256: %s", digest);
     }
 
     public JobWatermark(
@@ -133,5 +137,10 @@ public record JobWatermark(
 
     public ByteString decodeDigest() {
         return ByteString.fromHex(digest);
+    }
+
+    /** Returns whether {@code text} is empty or a SHA-256 in hexadecimal. */
+    static boolean isDigest(String text) {
+        return text.isEmpty() || (text.length() == 64 && HEX_DIGITS.matchesAllOf(text));
     }
 }

@@ -79,6 +79,11 @@ record ManifestFileAdapter(ManifestInfo info) implements ManifestFile {
     }
 
     @Override
+    public @Nullable Long firstRowId() {
+        return info.hasFirstRowId() ? info.getFirstRowId() : null;
+    }
+
+    @Override
     public ManifestFile copy() {
         return this;
     }

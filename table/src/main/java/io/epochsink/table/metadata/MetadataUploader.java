@@ -54,13 +54,10 @@ public final class MetadataUploader implements AutoCloseable {
 
     /** Like {@link #storeObjects}, but sends each object twice at once and waits for the faster PUT; see journal/close-to-saved.md. */
     public void storeUrgentObjects(Map<String, byte[]> objects) {
-        UploadBatch batch = new UploadBatch(storage, (location, content) -> {
-            CompletableFuture<Void> upload = startUpload(location, content, 0);
-            CompletableFuture<Void> duplicate = startUpload(location, content, 0);
-            var unused = duplicate.thenAccept(upload::complete);
-            unused = upload.whenComplete((ignored, failure) -> duplicate.cancel(false));
-            return upload;
-        });
+        UploadBatch batch = new UploadBatch(
+                storage,
+                (location, content) ->
+                        trackObject(location, uploader.uploadUrgentObject(this, storage, location, content)));
         objects.forEach(batch::addObject);
         batch.awaitUploads();
     }
@@ -96,11 +93,17 @@ public final class MetadataUploader implements AutoCloseable {
     }
 
     private CompletableFuture<Void> startUpload(String location, byte[] content, double extraRequestRatio) {
+        return trackObject(
+                location,
+                uploader.uploadObject(this, storage, location, content, extraRequestRatio, failureCount -> true));
+    }
+
+    private CompletableFuture<Void> trackObject(String location, CompletableFuture<Void> upload) {
         return trackUpload(
                 () -> TableLocations.parseFileName(location)
                         .map(TableLocations.FileName::tableUuid)
                         .orElseGet(() -> TableLocations.parseLedgerOwner(location)),
-                uploader.uploadObject(this, storage, location, content, extraRequestRatio, failureCount -> true));
+                upload);
     }
 
     @Override

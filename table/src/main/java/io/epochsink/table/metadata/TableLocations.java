@@ -5,7 +5,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.KeyHistories;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
@@ -31,7 +33,7 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     /** A table property that overrides the parent directory of the ledger. */
     public static final String LEDGER_PATH_PROPERTY = "epochsink.ledger.path";
     /** The key, in {@link TableLayout#getWritePropertiesMap}, of the table's own locations. */
-    public static final String LAYOUT_KEY = "epochsink.locations";
+    public static final String LAYOUT_KEY = KeyHistories.LOCATIONS_KEY;
     /** The table property with the locations of the dead-letter table, and the key of {@link #getDeadLetterStagingLocations} in a layout. */
     public static final String DEAD_LETTER_PROPERTY = TableVersion.DEAD_LETTER_PROPERTY;
 
@@ -62,6 +64,11 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
                     .orElseThrow(() -> new InvalidJobException(
                             "The table location %s has no parent directory for the ledger; set the table property %s"
                                     .formatted(location, LEDGER_PATH_PROPERTY)));
+        }
+        if (ObjectStorage.isManagedByService(ledgerRoot)) {
+            throw new InvalidJobException(
+                    "The ledger cannot be in %s, which S3 Tables cleans up; set the table property %s"
+                            .formatted(ledgerRoot, LEDGER_PATH_PROPERTY));
         }
         return new TableLocations(
                 table.uuid(),

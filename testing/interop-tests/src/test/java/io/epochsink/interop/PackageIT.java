@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -47,6 +48,17 @@ class PackageIT {
     @AfterEach
     void stopCluster() throws Exception {
         cluster.stop();
+    }
+
+    @Test
+    void containsTheFilesThatItsReadmeLinks() throws Exception {
+        Path home = cluster.getHome();
+        assertThat(Pattern.compile("]\\(([\\w./-]+)[#)]")
+                        .matcher(Files.readString(home.resolve("README.md")))
+                        .results()
+                        .map(link -> home.resolve(link.group(1))))
+                .isNotEmpty()
+                .allSatisfy(file -> assertThat(file).exists());
     }
 
     @Test

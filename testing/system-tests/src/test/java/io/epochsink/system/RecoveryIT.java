@@ -11,10 +11,12 @@ import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.TableSimClient.FaultHandle;
 import io.epochsink.tablesim.api.Target;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
@@ -59,7 +61,7 @@ class RecoveryIT {
         cluster.restartProcess("w0");
         cluster.waitForExactRows(JOB);
 
-        assertThat(cluster.runClusterDown()).contains("Stopped 4 processes");
+        assertThat(cluster.runClusterDown()).contains("Stopped 5 processes");
         cluster.appendRows(JOB, 0, "while-down", 50);
         cluster.runClusterUp(List.of());
         cluster.waitForExactRows(JOB);
@@ -90,6 +92,7 @@ class RecoveryIT {
                 cluster.getSimulator().addFault(Fault.hold(Target.PUT).forSubstring(".parquet"))) {
             cluster.appendRows(JOB, 0, loggedPrefix, 1);
             hold.waitUntilTriggered(1, TIMEOUT);
+            await().atMost(TIMEOUT).ignoreExceptions().until(() -> hasSpilledText("w0", loggedPrefix));
             cluster.killProcess("w0");
         }
         // The row was never reported, and from now on only the writer's log has its value.
@@ -151,5 +154,16 @@ class RecoveryIT {
         cluster.waitForExactRows("intact");
         assertThat(cluster.readValues("rolled_back")).containsExactlyInAnyOrderElementsOf(valuesAtSnapshot);
         assertThat(cluster.readValues("replaced")).isEmpty();
+    }
+
+    private boolean hasSpilledText(String processId, String text) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.getDataDirectory(processId).resolve("logs"))) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                if (Files.readString(file, StandardCharsets.ISO_8859_1).contains(text)) {
+                    return true;
+                }
+            }
+            return false;
+        }
     }
 }

@@ -27,8 +27,8 @@ public final class PortAllocator {
     private static final int END_PORT = 32_000;
     private static final int MAX_ATTEMPTS = 1_000;
     private static final Path EPHEMERAL_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
-    private static final Path RESERVATIONS =
-            Path.of(System.getProperty("java.io.tmpdir"), "epochsink-ports-" + System.getProperty("user.name"));
+    /** Not below {@code java.io.tmpdir}, which differs among the JVMs that share the machine's ports. */
+    private static final Path RESERVATIONS = Path.of("/tmp", "epochsink-ports-" + System.getProperty("user.name"));
 
     private final Path clusterDirectory;
     private final Map<String, Integer> ports;

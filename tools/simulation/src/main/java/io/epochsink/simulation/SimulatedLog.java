@@ -1,5 +1,8 @@
 package io.epochsink.simulation;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import io.epochsink.coordinator.state.BatchTransition;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.ReplicatedLog;
 import io.epochsink.coordinator.state.Transition;
@@ -86,6 +89,12 @@ final class SimulatedLog {
 
     Transition applyRecord(LogRecord record) {
         Transition transition = ClusterTransitions.applyRecord(state, record);
+        BatchTransition batch = new BatchTransition(state);
+        checkState(
+                batch.applyRecord(record).equals(transition.result())
+                        && batch.buildState().equals(transition.state()),
+                "A %s record has another effect in a batch",
+                record.getBodyCase());
         if (destroyed) {
             return transition;
         }

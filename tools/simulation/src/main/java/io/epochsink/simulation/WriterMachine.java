@@ -10,6 +10,7 @@ import io.epochsink.writer.PoolHost;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterEnvironment;
+import io.epochsink.writer.deduplication.KeyWindows;
 import io.epochsink.writer.session.SessionContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,7 +71,8 @@ final class WriterMachine extends Machine {
                         world.objects,
                         world.configuration.partitionCount(),
                         world.configuration.columnCount(),
-                        () -> encodingTime),
+                        () -> encodingTime,
+                        new KeyWindows(Long.MAX_VALUE)),
                 task -> runLogOperation(process, task),
                 world.scheduler.splitRandom());
         WriterEnvironment environment = new WriterEnvironment(session, this::getDisk, process, process, () -> {});

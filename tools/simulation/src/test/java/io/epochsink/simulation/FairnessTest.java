@@ -66,14 +66,14 @@ class FairnessTest {
     void groupsTakeTurnsIfAnEpochCannotHoldAllTheirFilesAndStatusSaysSo() {
         cluster.processCount = 4;
         cluster.partitionCount = 100;
-        cluster.recordsPerSecond = 1_500;
+        cluster.recordsPerSecond = 3_000;
         cluster.reportMemoryBytes = 2 << 20;
         cluster.run(scenario -> {
             scenario.runSeconds(30);
 
             assertThat(listCauses(scenario)).contains("file_limit");
             assertThat(scenario.getStatus().getWaitingSlicesList()).isNotEmpty();
-            assertThat(scenario.getStatus().getSavedRowCount()).isGreaterThan(25 * 1_500L);
+            assertThat(scenario.getStatus().getSavedRowCount()).isGreaterThan(25 * 3_000L);
         });
     }
 

@@ -61,6 +61,27 @@ class PoolTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobLeavesAProcessThatRunsAFifthOfTheTimeUnlessAllDo(boolean areAllSlow) {
+        cluster.runEachStep(5, (scenario, step) -> {
+            scenario.runSeconds(5);
+            WriterMachine host = getOnlyHost(scenario);
+            long roundNumber = scenario.getJob().getRound().getNumber();
+            List<WriterMachine> slow = areAllSlow ? scenario.world.writers : List.of(host);
+
+            for (int period = 0; period < 24; period++) {
+                slow.forEach(machine -> machine.getProcess().pause());
+                scenario.runSeconds(0.4);
+                slow.forEach(machine -> machine.getProcess().resume());
+                scenario.runSeconds(0.1);
+            }
+
+            assertThat(getOnlyHost(scenario).equals(host)).isEqualTo(areAllSlow);
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(roundNumber + (areAllSlow ? 0 : 1));
+        });
+    }
+
     @Test
     void restartOfAllCoordinatorsMovesNoWriter() {
         cluster.jobCount = 3;
@@ -88,7 +109,7 @@ class PoolTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"storage", "source", "disk"})
+    @ValueSource(strings = {"storage", "source"})
     void jobReachesTheOnlyIntactProcessAndStays(String fault) {
         cluster.processCount = 3;
         cluster.recordsPerSecond = 10;
@@ -109,6 +130,47 @@ class PoolTest {
 
             scenario.waitForSavedEpochs(2);
             broken.forEach(machine -> setFault(scenario, machine, fault, false));
+        });
+    }
+
+    /** The catalog's outage causes the backlog, and moves no job by itself. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void jobWithABacklogLeavesItsProcessOnlyIfTheLogDiskIsFull(boolean isDiskFull) {
+        cluster.processCount = 3;
+        cluster.recordsPerSecond = 10;
+        cluster.runEachStep(6, (scenario, step) -> {
+            WriterMachine host = getOnlyHost(scenario);
+            setFault(scenario, host, "disk", isDiskFull);
+            scenario.getTable().setDroppingAll(true);
+
+            for (int second = 0; second < 100; second++) {
+                scenario.runSeconds(1);
+                if (second >= 35) {
+                    assertThat(getOnlyHost(scenario).equals(host)).isNotEqualTo(isDiskFull);
+                }
+            }
+
+            scenario.getTable().setDroppingAll(false);
+            scenario.waitForSavedEpochs(2);
+            setFault(scenario, host, "disk", false);
+        });
+    }
+
+    @Test
+    void fullLogDiskNeitherMovesNorDelaysAHealthyJob() {
+        cluster.processCount = 3;
+        cluster.recordsPerSecond = 10;
+        cluster.run(scenario -> {
+            long roundNumber = scenario.getJob().getRound().getNumber();
+            long savedEpoch = scenario.getSavedEpoch();
+
+            scenario.world.writers.forEach(machine -> setFault(scenario, machine, "disk", true));
+            scenario.runSeconds(100);
+
+            assertThat(scenario.getJob().getRound().getNumber()).isEqualTo(roundNumber);
+            assertThat(scenario.getSavedEpoch()).isGreaterThan(savedEpoch + 90);
+            scenario.world.writers.forEach(machine -> setFault(scenario, machine, "disk", false));
         });
     }
 

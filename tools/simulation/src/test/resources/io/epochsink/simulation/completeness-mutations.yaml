@@ -2,7 +2,7 @@
 
 - mechanism: a sampled time counts only once its end offset is in an epoch
   file: log/EndSamples
-  guard: 'samples.get(index).endOffset > offset'
+  guard: 'getField(index, END_OFFSET) > offset'
   replacement: 'false'
   violation: 'Completeness.*unsaved offset'
 
@@ -29,6 +29,7 @@
   guard: 'listedMillis > time.getReportedUnixMs() + Limits.MAX_WRITER_CLOCK_LEAD.toMillis()'
   replacement: 'listedMillis != NO_TIME'
   violation: 'Completeness.*unlisted slice'
+  firstSeed: 361
 
 - mechanism: a change of the input resets both times
   file: epoch/EpochTimes

@@ -170,9 +170,10 @@
 
 - mechanism: a mistyped setting suspends maintenance
   file: MaintenanceSettings
-  guard: '!value.matches("(?i)true|false")'
-  replacement: '!value.matches("(?i)true|false") && (value = "true").isEmpty()'
+  guard: '!FLAG_VALUE.matcher(value).matches()'
+  replacement: '!FLAG_VALUE.matcher(value).matches() && (value = "true").isEmpty()'
   violation: 'gc.enabled'
+  firstSeed: 749
 
 - mechanism: the ledger keeps the watermark's entry
   file: LedgerTrimmer
@@ -264,6 +265,7 @@
   guard: 'isRecentlyRolledBack(snapshot, oldestFirst)'
   replacement: 'false'
   violation: 'undo a rollback'
+  firstSeed: 139
 
 - mechanism: expiry keeps the guard's snapshot
   file: HistoryGuard

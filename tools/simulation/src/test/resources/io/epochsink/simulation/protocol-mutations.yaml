@@ -174,6 +174,7 @@
   guard: 'unconfirmedRollback.isConfirmed()'
   replacement: 'true'
   violation: 'The job stopped'
+  firstSeed: 110
 
 - mechanism: metadata of drafts is used only if the reports equal them
   file: DraftReports

@@ -38,7 +38,7 @@
 
 - mechanism: a writer that cannot stage discards its log
   file: session/WriterSession
-  guard: 'logWorker.discardRecords();'
+  guard: 'private void rejoinWithEmptyLog() { <<logWorker.discardRecords();>>'
   replacement: ''
   test: 'writer.EpochTest'
 
@@ -92,9 +92,10 @@
 
 - mechanism: a replay verifies checksums
   file: EntryReader
-  guard: 'header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, bodyStart, length)'
+  guard: 'header.getInt() != FrameFormat.computeChecksum(extent.segment().header, target.array(), 0, length)'
   replacement: 'false'
   violation: 'P2|No progress|Exception|P9|P10'
+  firstSeed: 125
 
 - mechanism: a log of another job or slice list is discarded
   file: WriterLog
@@ -118,8 +119,13 @@
   file: WriterLog
   guard: 'segment.runs.stream().noneMatch(end.offsets()::needsRun)'
   replacement: 'true'
-  violation: 'P2|No progress|P9|P10'
-  firstSeed: 679 # Seed 653 fails too, but takes minutes.
+  test: 'writer.log.WriterLogTest'
+
+- mechanism: a discard waits for the deletion of its files
+  file: WriterLog
+  guard: 'files.writeFrames(0);'
+  replacement: ''
+  test: 'writer.log.LogSpillerTest'
 
 - mechanism: a full log refuses records
   file: WriterLog
@@ -173,7 +179,7 @@
   file: WriterLog
   guard: 'appender.getSavedOffset() > resumeOffsets.getOffset(index)'
   replacement: 'false'
-  test: 'writer.MembershipTest'
+  test: 'writer.log.WriterLogTest'
 
 - mechanism: a cut skips its scan only after a cut that took everything
   file: EpochCutter

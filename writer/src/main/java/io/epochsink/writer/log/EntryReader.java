@@ -8,7 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the frames of a list of extents, in the format of {@link FrameBuilder}. Bad bytes cause an IOException. */
+/** Reads the frames of a list of extents, in the format of {@link FrameFormat}. Bad bytes cause an IOException. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.allocate.
 final class EntryReader implements Closeable {
     private static final RecordEncoding[] ENCODINGS = RecordEncoding.values();
     /** Holds 63 bits. */
@@ -26,16 +27,15 @@ final class EntryReader implements Closeable {
 
     private final LogDisk disk;
     private final List<Extent> extents;
-    private final byte[] frameHeader = new byte[FrameBuilder.HEADER_BYTES];
     private int extentIndex = -1;
     private long framePosition;
     private FramePosition frame = FramePosition.LOG_START;
     private LogDisk.@Nullable FileReader file;
-    private byte[] fileBuffer = new byte[0];
-    /** Either {@link #fileBuffer}, or the array of an extent in memory. */
-    private byte[] body = fileBuffer;
 
-    private ByteBuffer payload = ByteBuffer.wrap(body);
+    /** The current frame. Its position and limit are those of the latest payload. */
+    private ByteBuffer buffer = ByteBuffer.allocate(0);
+
+    private byte[] body = buffer.array();
     private int bodyEnd;
     private int bodyIndex;
 
@@ -73,41 +73,41 @@ final class EntryReader implements Closeable {
 
     private void loadFrame() throws IOException {
         Extent extent = openNextExtent();
-        readBytes(extent, framePosition, frameHeader, frameHeader.length);
-        ByteBuffer header = ByteBuffer.wrap(frameHeader);
+        ByteBuffer copy = extent.segment().copyFrame(framePosition, buffer);
+        buffer = copy != null ? copy : readFrame(extent);
+        body = buffer.array();
+        frame = new FramePosition(extent.getSegmentId(), framePosition);
+        bodyIndex = copy != null ? FrameFormat.HEADER_BYTES : 0;
+        bodyEnd = buffer.limit();
+        framePosition += FrameFormat.HEADER_BYTES + bodyEnd - bodyIndex;
+    }
+
+    /** Returns the body of the next frame, from the file. */
+    private ByteBuffer readFrame(Extent extent) throws IOException {
+        if (file == null) {
+            file = disk.openFile(Segment.getFileName(extent.getSegmentId()));
+        }
+        ByteBuffer header = ByteBuffer.allocate(FrameFormat.HEADER_BYTES);
+        file.readFully(framePosition, header.array(), FrameFormat.HEADER_BYTES);
         int length = header.getInt();
-        long bodyPosition = framePosition + frameHeader.length;
-        if (length <= 0 || length > FrameBuilder.MAX_BODY_BYTES || length > extent.end() - bodyPosition) {
+        long bodyPosition = framePosition + FrameFormat.HEADER_BYTES;
+        if (length <= 0 || length > FrameFormat.MAX_BODY_BYTES || length > extent.end() - bodyPosition) {
             throw createError("an invalid length of " + length);
         }
-        ByteBuffer content = extent.content();
-        int bodyStart = 0;
-        if (content == null) {
-            if (fileBuffer.length < length) {
-                fileBuffer = new byte[length + length / 8];
-            }
-            readBytes(extent, bodyPosition, fileBuffer, length);
-            body = fileBuffer;
-        } else {
-            body = content.array();
-            bodyStart = content.arrayOffset() + (int) (bodyPosition - extent.start());
-        }
-        if (header.getInt() != FrameBuilder.computeChecksum(extent.header(), body, bodyStart, length)) {
+        ByteBuffer target = buffer.capacity() >= length ? buffer : ByteBuffer.allocate(length + length / 8);
+        file.readFully(bodyPosition, target.array(), length);
+        if (header.getInt() != FrameFormat.computeChecksum(extent.segment().header, target.array(), 0, length)) {
             throw createError("a wrong checksum");
         }
-        payload = ByteBuffer.wrap(body);
-        frame = new FramePosition(extent.segmentId(), framePosition);
-        framePosition = bodyPosition + length;
-        bodyIndex = bodyStart;
-        bodyEnd = bodyStart + length;
+        return target.clear().limit(length);
     }
 
     private void parseEntry() throws IOException {
         slice = (int) readVarint(Integer.MAX_VALUE);
         int flaggedKind = (int) readVarint(Byte.MAX_VALUE);
-        kind = flaggedKind & ~(FrameBuilder.FINGERPRINT_FLAG | FrameBuilder.START_FINGERPRINT_FLAG);
-        fingerprint = (flaggedKind & FrameBuilder.FINGERPRINT_FLAG) == 0 ? 0 : readVarint(Long.MAX_VALUE);
-        startFingerprint = (flaggedKind & FrameBuilder.START_FINGERPRINT_FLAG) == 0 ? 0 : readVarint(Long.MAX_VALUE);
+        kind = flaggedKind & ~(FrameFormat.FINGERPRINT_FLAG | FrameFormat.START_FINGERPRINT_FLAG);
+        fingerprint = (flaggedKind & FrameFormat.FINGERPRINT_FLAG) == 0 ? 0 : readVarint(Long.MAX_VALUE);
+        startFingerprint = (flaggedKind & FrameFormat.START_FINGERPRINT_FLAG) == 0 ? 0 : readVarint(Long.MAX_VALUE);
         startOffset = readVarint(Long.MAX_VALUE);
         offset = startOffset + readVarint(Long.MAX_VALUE - startOffset);
         endOffset = offset + readVarint(Long.MAX_VALUE - offset);
@@ -120,7 +120,7 @@ final class EntryReader implements Closeable {
     }
 
     boolean isHole() {
-        return kind == FrameBuilder.HOLE_KIND;
+        return kind == FrameFormat.HOLE_KIND;
     }
 
     RecordEncoding getEncoding() {
@@ -132,7 +132,7 @@ final class EntryReader implements Closeable {
     }
 
     ByteBuffer getPayload() {
-        return payload.limit(bodyIndex).position(payloadStart);
+        return buffer.limit(bodyIndex).position(payloadStart);
     }
 
     /** Returns the position after the current frame in its segment. */
@@ -153,8 +153,8 @@ final class EntryReader implements Closeable {
         bodyIndex = bodyEnd;
         while (hasNext()) {
             Extent extent = openNextExtent();
-            if (extent.segmentId() <= target.segmentId()) {
-                framePosition = extent.segmentId() < target.segmentId()
+            if (extent.getSegmentId() <= target.segmentId()) {
+                framePosition = extent.getSegmentId() < target.segmentId()
                         ? extent.end()
                         : Longs.constrainToRange(target.position(), framePosition, extent.end());
             }
@@ -171,18 +171,6 @@ final class EntryReader implements Closeable {
         if (openFile != null) {
             openFile.close();
         }
-    }
-
-    private void readBytes(Extent extent, long position, byte[] target, int length) throws IOException {
-        ByteBuffer content = extent.content();
-        if (content != null) {
-            content.get((int) (position - extent.start()), target, 0, length);
-            return;
-        }
-        if (file == null) {
-            file = disk.openFile(Segment.getFileName(extent.segmentId()));
-        }
-        file.readFully(position, target, length);
     }
 
     private long readVarint(long maxValue) throws IOException {
@@ -214,7 +202,7 @@ final class EntryReader implements Closeable {
     }
 
     private IOException createError(String problem) {
-        String name = Segment.getFileName(extents.get(extentIndex).segmentId());
+        String name = Segment.getFileName(extents.get(extentIndex).getSegmentId());
         return new IOException("Log segment " + name + " has a frame with " + problem + " near byte " + framePosition);
     }
 }

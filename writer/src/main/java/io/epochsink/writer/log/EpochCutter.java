@@ -42,8 +42,6 @@ public final class EpochCutter {
     private @Nullable LogMark completeCutMark;
 
     private long previousFullCount;
-    /** The extents of the one epoch that holds a copy of its last frame. */
-    private List<Extent> extentsWithCopy = List.of();
 
     EpochCutter(WriterLog log, List<SliceAppender> appenders, SliceOffsets offsets) {
         this.log = log;
@@ -169,19 +167,14 @@ public final class EpochCutter {
     private Snapshot takeSnapshot(Duration idleTimeout) {
         BitSet idleIndexes = new BitSet();
         synchronized (log) {
-            Extent lastFrame = store.flushForCut();
-            Backlog backlog = Backlog.findBacklog(store.getSegments(), nextStart);
-            substituteLastFrame(backlog.extents(), lastFrame);
             LogStatistics statistics = log.getStatistics();
+            store.closeEpoch(!log.hasOldRecords() || statistics.bytes() > statistics.maxBytes() / 2);
+            Backlog backlog = Backlog.findBacklog(store.getSegments(), nextStart);
             boolean isFull = statistics.fullCount() > previousFullCount;
             previousFullCount = statistics.fullCount();
             for (int index = 0; index < appenders.size(); index++) {
                 idleIndexes.set(index, appenders.get(index).isIdle(idleTimeout));
                 isFull |= appenders.get(index).isWaitingForSpace();
-            }
-            if (statistics.bytes() > statistics.maxBytes() / 2 && !store.hasManyRuns()) {
-                // Only a sealed segment frees its space when it is saved.
-                store.sealActiveSegment();
             }
             return new Snapshot(
                     log.disk,
@@ -190,29 +183,6 @@ public final class EpochCutter {
                     idleIndexes,
                     isFull,
                     statistics);
-        }
-    }
-
-    /**
-     * Lets the epoch read its last frame from memory. That frame is all of a small epoch, for which the scan and the
-     * encoder would otherwise make twelve system calls. The previous epoch loses its copy, which bounds the memory.
-     */
-    private void substituteLastFrame(List<Extent> extents, @Nullable Extent lastFrame) {
-        if (!extentsWithCopy.isEmpty()) {
-            Extent copy = extentsWithCopy.get(extentsWithCopy.size() - 1);
-            extentsWithCopy.set(extentsWithCopy.size() - 1, copy.toFileExtent(copy.end()));
-            extentsWithCopy = List.of();
-        }
-        // After a later rewind, the last frame can belong to slices that this cutter does not have.
-        if (lastFrame != null
-                && !extents.isEmpty()
-                && extents.get(extents.size() - 1).segmentId() == lastFrame.segmentId()) {
-            Extent stored = extents.remove(extents.size() - 1);
-            if (stored.start() < lastFrame.start()) {
-                extents.add(stored.toFileExtent(lastFrame.start()));
-            }
-            extents.add(lastFrame);
-            extentsWithCopy = extents;
         }
     }
 

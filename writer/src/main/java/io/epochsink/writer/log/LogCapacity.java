@@ -10,9 +10,8 @@ package io.epochsink.writer.log;
  */
 record LogCapacity(long maxBytes) {
     private static final long MAX_SEGMENT_BYTES = 4 << 20;
-    private static final long MAX_MEMORY_BYTES = 1 << 20;
     private static final int MAX_OVERHEAD_BYTES =
-            SegmentHeader.BYTES + FrameBuilder.HEADER_BYTES + FrameBuilder.MAX_ENTRY_HEADER_BYTES;
+            SegmentHeader.BYTES + FrameFormat.HEADER_BYTES + FrameFormat.MAX_ENTRY_HEADER_BYTES;
 
     /** Returns the size at which a segment is sealed. Saved records in the active segment take less than this. */
     long getSegmentBytes() {
@@ -21,12 +20,6 @@ record LogCapacity(long maxBytes) {
 
     boolean hasSpace(SegmentStore store, SliceAppender appender, int sliceCount, int payloadLength) {
         long sliceBytes = appender.logBytes;
-        if (store.getMemoryBytes() >= MAX_MEMORY_BYTES) {
-            // The disk is failing. Twice the limit leaves each slice a share here too.
-            return store.getMemoryBytes() < 2 * MAX_MEMORY_BYTES
-                    && sliceBytes + appender.savedLogBytes < MAX_MEMORY_BYTES / sliceCount
-                    && store.getTotalBytes() + MAX_OVERHEAD_BYTES + payloadLength <= maxBytes;
-        }
         long reservedBytes = maxBytes / 8;
         long newTotalBytes = store.getTotalBytes() + MAX_OVERHEAD_BYTES + payloadLength;
         return newTotalBytes <= maxBytes - 2 * reservedBytes

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** The part of a log that belongs to one epoch. Its records stay on disk. */
+/** The part of a log that belongs to one epoch. Its records stay in the log. */
 public final class LogEpoch {
     /**
      * What a report says of the epoch.

@@ -17,10 +17,8 @@ public final class LogMark {
 
     private final WriterLog log;
     private final List<SliceAppender> appenders;
-    /** The frame that was being filled. */
-    private final FramePosition openFrame;
-
-    private final int openFrameBytes;
+    /** The first frame after the mark. */
+    private final FramePosition nextFrame;
 
     /** The caller holds the log's lock. {@code slices} names the slices of {@code appenders}. */
     LogMark(WriterLog log, List<SliceAppender> appenders, SliceOffsets slices) {
@@ -34,25 +32,21 @@ public final class LogMark {
             offsets.setFingerprint(index, appender.fingerprint);
             totals.addRecords(index, appender.appendedRecordCount, appender.appendedBytes);
         }
-        openFrame = log.store.getOpenFramePosition();
-        openFrameBytes = log.store.getOpenFrameBytes();
+        nextFrame = log.store.markEnd();
     }
 
-    /** Returns the records that were appended since this mark. It changes nothing, and does no I/O under the log's lock. */
+    /** Returns the records that were appended since this mark. It changes no later cut, and does no I/O. */
     public Increment findIncrement() {
         List<Extent> extents = new ArrayList<>();
         LogMark end;
         synchronized (log) {
             end = new LogMark(log, appenders, offsets);
             for (Segment segment : log.store.getSegments()) {
-                if (segment.id >= openFrame.segmentId()) {
+                if (segment.id >= nextFrame.segmentId()) {
                     segment.addExtents(
-                            segment.id == openFrame.segmentId() ? openFrame.position() : SegmentHeader.BYTES, extents);
+                            segment.id == nextFrame.segmentId() ? nextFrame.position() : SegmentHeader.BYTES, extents);
                 }
             }
-            log.store
-                    .copyOpenFrame(end.openFrame.equals(openFrame) ? openFrameBytes : 0)
-                    .ifPresent(extents::add);
         }
         return new Increment(createInput(extents, end), end);
     }
@@ -60,7 +54,7 @@ public final class LogMark {
     /** Returns the records between this mark and {@code end}, which {@code extents} hold. */
     StagingInput createInput(List<Extent> extents, LogMark end) {
         SliceTotals difference = end.totals.subtractTotals(totals);
-        ReplayPoint start = new ReplayPoint(offsets, Collections.nCopies(appenders.size(), openFrame));
+        ReplayPoint start = new ReplayPoint(offsets, Collections.nCopies(appenders.size(), nextFrame));
         return new StagingInput(
                 difference.getRecordCount(),
                 difference.getPayloadBytes(),

@@ -9,16 +9,15 @@ import io.epochsink.writer.record.RowHeader;
 import io.epochsink.writer.record.RowSchema;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The names that the field ids of a log's typed rows had when those were encoded. A table that is restored from a backup can give
- * an id to another column. The log's lock guards every method except {@link #hasAccepted}.
+ * an id to another column. The log's lock guards it after recovery.
  */
 final class LoggedFields {
     static final String FILE_NAME = "fields.bin";
@@ -28,11 +27,11 @@ final class LoggedFields {
 
     private final LogDisk disk;
     private final Set<LoggedFieldName> names = new HashSet<>();
-    private final Set<RowHeader> acceptedHeaders = ConcurrentHashMap.newKeySet();
+    private final Set<RowHeader> acceptedHeaders = new HashSet<>();
     private Supplier<RowSchema> table = () -> {
         throw new IllegalStateException("The log has not been rewound");
     };
-    private boolean isFileIncomplete;
+    private final Set<LoggedFieldName> unwrittenNames = new HashSet<>();
 
     LoggedFields(LogDisk disk) {
         this.disk = disk;
@@ -68,45 +67,36 @@ final class LoggedFields {
         return acceptedHeaders.contains(header);
     }
 
-    /** Returns whether the table takes rows with {@code header}, and if so stores the names of their fields. */
+    /** Returns whether the table takes rows with {@code header}, and if so keeps the names of their fields. */
     boolean tryAccept(RowHeader header, RowFieldNames rowNames) {
         if (!table.get().acceptsRow(header, rowNames)) {
             return false;
         }
-        List<LoggedFieldName> newNames = table.get().listFieldNames(rowNames).stream()
-                .filter(name -> !names.contains(name))
-                .toList();
-        names.addAll(newNames);
-        if (isFileIncomplete || !newNames.isEmpty()) {
-            appendNames(isFileIncomplete ? names : newNames);
-        }
+        table.get().listFieldNames(rowNames).stream().filter(names::add).forEach(unwrittenNames::add);
         acceptedHeaders.add(header);
         return true;
     }
 
-    /** Requires that the log has no records. */
-    void deleteNames() {
+    /** Requires that the log has no records. The caller deletes the file. */
+    void clearNames() {
         names.clear();
+        unwrittenNames.clear();
         acceptedHeaders.clear();
-        try {
-            disk.delete(FILE_NAME);
-        } catch (IOException error) {
-            LOG.warn("Cannot delete {} of a log: {}", FILE_NAME, error.toString());
-        }
     }
 
-    private void appendNames(Iterable<LoggedFieldName> newNames) {
-        byte[] bytes = LoggedFieldNames.newBuilder()
-                .setFormatVersion(FORMAT_VERSION)
-                .addAllNames(newNames)
-                .build()
-                .toByteArray();
-        try {
-            disk.append(FILE_NAME, bytes, 0, bytes.length);
-            isFileIncomplete = false;
-        } catch (IOException error) {
-            LOG.warn("Cannot write {} of a log: {}", FILE_NAME, error.toString());
-            isFileIncomplete = true;
+    /** Returns the bytes that the file lacks, or null if it is complete. */
+    byte @Nullable [] takeUnwrittenNames() {
+        if (unwrittenNames.isEmpty()) {
+            return null;
         }
+        LoggedFieldNames.Builder message =
+                LoggedFieldNames.newBuilder().setFormatVersion(FORMAT_VERSION).addAllNames(unwrittenNames);
+        unwrittenNames.clear();
+        return message.build().toByteArray();
+    }
+
+    /** Is called after a failed write. */
+    void markUnwritten() {
+        unwrittenNames.addAll(names);
     }
 }

@@ -3,7 +3,6 @@ package io.epochsink.writer.log;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -14,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One file of the log: a {@link SegmentHeader} and frames. It is guarded by the log's lock. */
+/**
+ * A {@link SegmentHeader} and frames. The first frames may be in a file, and the others are in memory. The log's lock guards
+ * it, except where a method says otherwise.
+ */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.allocate.
 final class Segment {
     private static final Logger LOG = LoggerFactory.getLogger(Segment.class);
     private static final Pattern FILE_NAME = Pattern.compile("0[0-9a-f]{15}\\.log");
@@ -23,12 +26,28 @@ final class Segment {
     final SegmentHeader header;
     final List<OffsetRun> runs = new ArrayList<>();
 
-    private long fileEnd = SegmentHeader.BYTES;
-    private @Nullable ByteBuffer memoryFrame;
+    /** Whether a file with the segment's name may exist. */
+    boolean hasFile;
 
-    Segment(long id, SegmentHeader header) {
+    private final WriterLog log;
+    private final PageBuffer pages;
+    private long fileEnd;
+
+    /** The start of the frame that is being filled, whose length is not set; otherwise the size. */
+    private long closedEnd;
+
+    private boolean isReleased;
+
+    /** Whether the file may be longer than {@link #fileEnd}. The monitor of {@link LogFiles} guards it. */
+    private boolean isFileTorn;
+
+    Segment(WriterLog log, long id, SegmentHeader header, long fileEnd) {
+        this.log = log;
         this.id = id;
         this.header = header;
+        this.fileEnd = fileEnd;
+        closedEnd = fileEnd;
+        pages = new PageBuffer(log.spiller.memory, fileEnd);
     }
 
     static String getFileName(long id) {
@@ -46,37 +65,44 @@ final class Segment {
      *
      * @throws IOException if the header is unreadable
      */
-    static Segment recover(LogDisk disk, long id) throws IOException {
-        Segment segment;
-        long size;
-        try (LogDisk.FileReader file = disk.openFile(getFileName(id))) {
-            segment = new Segment(id, SegmentHeader.read(file));
-            size = file.getSize();
+    static Segment recover(WriterLog log, long id) throws IOException {
+        Segment whole;
+        try (LogDisk.FileReader file = log.disk.openFile(getFileName(id))) {
+            whole = new Segment(log, id, SegmentHeader.read(file), file.getSize());
         }
-        Extent extent = new Extent(id, segment.header, SegmentHeader.BYTES, size, null);
-        try (EntryReader reader = new EntryReader(disk, size > SegmentHeader.BYTES ? List.of(extent) : List.of())) {
-            segment.recoverFrames(reader);
+        List<Extent> extents = new ArrayList<>();
+        whole.addExtents(SegmentHeader.BYTES, extents);
+        long validEnd = SegmentHeader.BYTES;
+        Map<Integer, OffsetRun> lastRuns = new HashMap<>();
+        try (EntryReader reader = new EntryReader(log.disk, extents)) {
+            while (reader.next()) {
+                // If a later entry of this verified frame is invalid, a replay fails there too, which discards the log.
+                validEnd = reader.getFrameEnd();
+                whole.recoverEntry(reader, lastRuns);
+            }
         } catch (IOException error) {
-            LOG.warn("Ignoring the last {} bytes of {}: {}", size - segment.fileEnd, getFileName(id), error.toString());
+            LOG.warn(
+                    "Ignoring the last {} bytes of {}: {}",
+                    whole.fileEnd - validEnd,
+                    getFileName(id),
+                    error.toString());
         }
+        Segment segment = new Segment(log, id, whole.header, validEnd);
+        segment.runs.addAll(whole.runs);
+        segment.hasFile = true;
         return segment;
     }
 
-    private void recoverFrames(EntryReader reader) throws IOException {
-        Map<Integer, OffsetRun> lastRuns = new HashMap<>();
-        while (reader.next()) {
-            // If a later entry of this verified frame is invalid, a replay fails there too, which discards the log.
-            fileEnd = reader.getFrameEnd();
-            OffsetRun run = lastRuns.get(reader.slice);
-            if (run == null || run.endOffset != reader.startOffset) {
-                run = startRun(reader.slice, reader.startOffset);
-                run.startFingerprint = reader.startFingerprint;
-                lastRuns.put(reader.slice, run);
-            }
-            run.endOffset = reader.endOffset;
-            run.endFingerprint = reader.fingerprint;
-            run.byteCount += reader.getPayloadLength();
+    private void recoverEntry(EntryReader reader, Map<Integer, OffsetRun> lastRuns) {
+        OffsetRun run = lastRuns.get(reader.slice);
+        if (run == null || run.endOffset != reader.startOffset) {
+            run = startRun(reader.slice, reader.startOffset);
+            run.startFingerprint = reader.startFingerprint;
+            lastRuns.put(reader.slice, run);
         }
+        run.endOffset = reader.endOffset;
+        run.endFingerprint = reader.fingerprint;
+        run.byteCount += reader.getPayloadLength();
     }
 
     OffsetRun startRun(int slice, long startOffset) {
@@ -85,35 +111,110 @@ final class Segment {
         return run;
     }
 
-    /** Writes a frame. If that fails, the frame is kept in memory, and the segment must get no further frame. */
-    void writeFrame(LogDisk disk, byte[] frame, int length) throws IOException {
-        try {
-            if (fileEnd == SegmentHeader.BYTES) {
-                disk.append(getFileName(id), header.encode(), 0, SegmentHeader.BYTES);
-            }
-            disk.append(getFileName(id), frame, 0, length);
-            fileEnd += length;
-        } catch (IOException error) {
-            memoryFrame = ByteBuffer.wrap(Arrays.copyOf(frame, length));
-            throw error;
+    /** Adds a whole entry to the open frame, or nothing. For a new frame, {@code entryHeader} starts with the space for the frame's header. */
+    void appendEntry(byte[] entryHeader, int headerLength, byte[] payload, int start, int length) {
+        pages.reserveBytes(headerLength + length);
+        pages.append(entryHeader, 0, headerLength);
+        pages.append(payload, start, length);
+    }
+
+    /** Returns the size of the frame that is being filled, or 0 if there is none. */
+    int getOpenFrameBytes() {
+        return (int) (getSize() - closedEnd);
+    }
+
+    void closeFrame() {
+        if (getOpenFrameBytes() > 0) {
+            pages.putInt(closedEnd, getOpenFrameBytes() - FrameFormat.HEADER_BYTES);
+            closedEnd = getSize();
         }
     }
 
     long getSize() {
-        return fileEnd + getMemoryBytes();
+        return pages.getEnd();
     }
 
-    int getMemoryBytes() {
-        return memoryFrame == null ? 0 : memoryFrame.capacity();
+    long getMemoryBytes() {
+        return isReleased ? 0 : getSize() - fileEnd;
     }
 
-    /** Adds the frames from {@code position} on to {@code extents}. */
+    /** Adds the closed frames from {@code position} on to {@code extents}. */
     void addExtents(long position, List<Extent> extents) {
-        if (position < fileEnd) {
-            extents.add(new Extent(id, header, position, fileEnd, null));
+        if (position < closedEnd) {
+            extents.add(new Extent(this, position, closedEnd));
         }
-        if (memoryFrame != null && position <= fileEnd) {
-            extents.add(new Extent(id, header, fileEnd, getSize(), memoryFrame));
+    }
+
+    /**
+     * Copies the frame at {@code position} to {@code buffer}, or to a new one if it is too small. Returns null if the frame
+     * is not in memory. It takes the log's lock.
+     */
+    @Nullable
+    ByteBuffer copyFrame(long position, ByteBuffer buffer) {
+        synchronized (log) {
+            return isReleased || position < fileEnd ? null : copyFrames(position, buffer, 1);
         }
+    }
+
+    /** Copies the first frames that are in memory, until they have {@code minBytes}, for {@link #writeFrames}. */
+    ByteBuffer copyUnwrittenFrames(ByteBuffer buffer, int minBytes) {
+        closeFrame();
+        hasFile = true;
+        return copyFrames(fileEnd, buffer, minBytes);
+    }
+
+    /** Extends the file, also after a failed call. The caller holds the monitor of {@link LogFiles}, and not the log's lock. */
+    void writeFrames(LogDisk disk, ByteBuffer frames) throws IOException {
+        String name = getFileName(id);
+        boolean wasFileTorn = isFileTorn;
+        isFileTorn = true;
+        long presentBytes = 0;
+        if (fileEnd == SegmentHeader.BYTES) {
+            if (wasFileTorn || !log.store.isListed()) {
+                disk.delete(name);
+            }
+            disk.append(name, header.encode(), 0, SegmentHeader.BYTES);
+        } else if (wasFileTorn) {
+            try (LogDisk.FileReader file = disk.openFile(name)) {
+                presentBytes = file.getSize() - fileEnd;
+            }
+            if (presentBytes < 0) {
+                throw new IOException("Log segment " + name + " has lost " + -presentBytes + " bytes");
+            }
+        }
+        if (presentBytes < frames.limit()) {
+            FrameFormat.writeChecksums(header, frames);
+            frames.position((int) presentBytes);
+            disk.append(name, frames.array(), frames.arrayOffset() + frames.position(), frames.remaining());
+        }
+        isFileTorn = presentBytes > frames.limit();
+    }
+
+    /** Releases the memory of the frames that {@link #writeFrames} has written. */
+    void markWritten(int byteCount) {
+        fileEnd += byteCount;
+        if (!isReleased) {
+            pages.releaseBefore(fileEnd);
+        }
+    }
+
+    /** Drops the frames that are in memory. A later read of them fails. */
+    void releaseMemory() {
+        isReleased = true;
+        pages.releaseBefore(getSize());
+    }
+
+    private ByteBuffer copyFrames(long start, ByteBuffer buffer, int minBytes) {
+        long end = start;
+        while (end < closedEnd && end - start < minBytes) {
+            end += FrameFormat.HEADER_BYTES + pages.getInt(end);
+        }
+        int length = (int) (end - start);
+        // Consecutive frames have similar sizes.
+        ByteBuffer target = buffer.capacity() >= length
+                ? buffer
+                : ByteBuffer.allocate(buffer.capacity() == 0 ? length : length + length / 8);
+        pages.read(start, target.array(), length);
+        return target.clear().limit(length);
     }
 }

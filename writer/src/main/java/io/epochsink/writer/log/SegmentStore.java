@@ -2,58 +2,51 @@ package io.epochsink.writer.log;
 
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The segments of a log, oldest first, and the frame that is being filled. It is guarded by the log's lock. */
+/** The segments of a log, oldest first. The log's lock guards it, except where a method says otherwise. */
 final class SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
 
-    // Only a sealed segment is deleted, and each round's first cut reads through the saved records of the others.
-    private static final long SEAL_AT_CUT_BYTES = 128 << 10;
-    // That cost follows the number of entries, while creating and deleting a file costs as much as writing 100 KiB.
-    private static final int SEAL_AT_CUT_ENTRY_COUNT = 1_024;
-    private static final long MAX_UNSEALED_BYTES = 1 << 20;
+    /** For a log that is being spilled. Creating and deleting a file costs as much as writing 100 KiB. */
+    private static final long MIN_FILE_BYTES = 128 << 10;
+
     /** A run takes about 60 bytes of heap, for each slice of each segment. Above this count, segments grow larger. */
     static final int MANY_RUNS_COUNT = 250_000;
 
     private final String writerName;
-    private final LogDisk disk;
+    private final WriterLog log;
     private final long segmentBytes;
     private final long maxSegmentBytes;
-    private final LogMemory memory;
+    private final int frameBytes;
     private final List<Segment> segments = new ArrayList<>();
-    private final FrameBuilder frame;
+    private final byte[] entryHeader = new byte[FrameFormat.HEADER_BYTES + FrameFormat.MAX_ENTRY_HEADER_BYTES];
     private @Nullable SegmentHeader header;
     private @Nullable Segment active;
-    private int activeEntryCount;
     private long nextSegmentId;
     private long runCount;
     private long totalBytes;
-    private long memoryBytes;
-    private boolean isListed;
-    private volatile boolean isDiskFailing;
+    private volatile boolean isListed;
+    private volatile boolean mayReadDisk = true;
 
-    SegmentStore(String writerName, LogDisk disk, long segmentBytes, long maxSegmentBytes, LogMemory memory) {
-        this.maxSegmentBytes = maxSegmentBytes;
-        this.memory = memory;
+    SegmentStore(String writerName, WriterLog log, long segmentBytes, long maxSegmentBytes) {
         this.writerName = writerName;
-        this.disk = disk;
+        this.log = log;
         this.segmentBytes = segmentBytes;
-        frame = new FrameBuilder(segmentBytes);
+        this.maxSegmentBytes = maxSegmentBytes;
+        frameBytes = (int) Math.min(FrameFormat.TARGET_BYTES, segmentBytes);
     }
 
-    /** Loads the segments of an earlier process. They get no further frames, so a torn end is never overwritten. */
+    /** Loads the segments of an earlier process. They get no further frames, so a torn end is never overwritten. It reads them without the log's lock. */
     void recoverSegments() {
         try {
-            long[] ids = disk.listFiles().stream()
+            long[] ids = log.disk.listFiles().stream()
                     .flatMapToLong(name -> Segment.parseFileName(name).stream())
                     .sorted()
                     .toArray();
@@ -69,13 +62,17 @@ final class SegmentStore {
 
     private void recoverSegment(long id) {
         try {
-            Segment segment = Segment.recover(disk, id);
-            segments.add(segment);
-            totalBytes += segment.getSize();
-            runCount += segment.runs.size();
+            Segment segment = Segment.recover(log, id);
+            synchronized (log) {
+                segments.add(segment);
+                totalBytes += segment.getSize();
+                runCount += segment.runs.size();
+            }
         } catch (IOException error) {
             LOG.warn("{} deletes unreadable segment {}: {}", writerName, Segment.getFileName(id), error.toString());
-            deleteFile(id);
+            synchronized (log) {
+                log.files.deleteFile(Segment.getFileName(id));
+            }
         }
     }
 
@@ -86,7 +83,7 @@ final class SegmentStore {
     }
 
     void sealActiveSegment() {
-        flushFrame();
+        closeFrame();
         active = null;
     }
 
@@ -106,7 +103,10 @@ final class SegmentStore {
             appender.run = run;
             runCount++;
         }
-        int size = frame.addEntry(run, position, encoding, payload, start, length);
+        int entryStart = segment.getOpenFrameBytes() == 0 ? FrameFormat.HEADER_BYTES : 0;
+        int headerLength = FrameFormat.encodeEntryHeader(entryHeader, entryStart, run, position, encoding, length);
+        segment.appendEntry(entryHeader, headerLength, payload, start, length);
+        int size = headerLength + length;
         run.endOffset = position.endOffset();
         run.byteCount += size;
         run.endFingerprint = position.endFingerprint();
@@ -114,107 +114,70 @@ final class SegmentStore {
         appender.fingerprint = position.endFingerprint();
         appender.logBytes += size;
         totalBytes += size;
-        activeEntryCount++;
-        if (frame.isFull() || memory.isFrameFull(frame.getSize())) {
-            flushFrame();
+        if (segment.getOpenFrameBytes() >= frameBytes || isFull(segment)) {
+            closeFrame();
         }
     }
 
     private Segment startSegment() {
-        Segment segment = new Segment(nextSegmentId++, Objects.requireNonNull(header));
-        if (!isListed) {
-            deleteFile(segment.id);
-        }
+        Segment segment = new Segment(log, nextSegmentId++, Objects.requireNonNull(header), SegmentHeader.BYTES);
         segments.add(segment);
         totalBytes += SegmentHeader.BYTES;
         active = segment;
-        activeEntryCount = 0;
         return segment;
     }
 
-    /** Writes the current frame. A frame that the disk refuses stays in memory until it is saved. */
-    void flushFrame() {
-        Segment segment = active;
-        int size = frame.getSize();
-        if (segment == null || size == 0) {
-            return;
-        }
-        try {
-            segment.writeFrame(disk, frame.finishFrame(segment.header), size);
-            isDiskFailing = false;
-        } catch (IOException error) {
-            if (!isDiskFailing) {
-                LOG.warn("{} cannot write its log, and continues with backpressure: {}", writerName, error.toString());
+    private boolean isFull(Segment segment) {
+        return segment.getSize() >= (hasManyRuns() ? maxSegmentBytes : segmentBytes);
+    }
+
+    /** Makes all entries readable. */
+    void closeFrame() {
+        if (active != null) {
+            active.closeFrame();
+            if (isFull(active)) {
+                active = null;
             }
-            isDiskFailing = true;
-            addMemoryBytes(size);
-        }
-        frame.clear();
-        if (isDiskFailing || segment.getSize() >= (hasManyRuns() ? maxSegmentBytes : segmentBytes)) {
-            active = null;
         }
     }
 
     /**
-     * Writes the current frame for the cut of an epoch, and seals the active segment unless it is small. Returns a copy of
-     * that frame, or null if there was none or the disk refused it.
+     * Ends the frame for the cut of an epoch. Only a sealed segment is freed when it is saved, so the segment ends too,
+     * unless it would become a small file.
      */
-    @Nullable
-    Extent flushForCut() {
-        Segment segment = active;
-        int size = frame.getSize();
-        flushFrame();
-        if (active != null
-                && !hasManyRuns()
-                && active.getSize()
-                        >= (activeEntryCount < SEAL_AT_CUT_ENTRY_COUNT ? MAX_UNSEALED_BYTES : SEAL_AT_CUT_BYTES)) {
+    void closeEpoch(boolean allowsSmallSegment) {
+        closeFrame();
+        if (active != null && !hasManyRuns() && (allowsSmallSegment || active.getSize() >= MIN_FILE_BYTES)) {
             active = null;
         }
-        return segment == null || size == 0 || isDiskFailing
-                ? null
-                : new Extent(
-                        segment.id,
-                        segment.header,
-                        segment.getSize() - size,
-                        segment.getSize(),
-                        frame.copyLastFrame(size));
     }
 
-    /** Returns where the current frame will be written. */
-    FramePosition getOpenFramePosition() {
+    /** Ends the current frame, and returns where the next one will be. */
+    FramePosition markEnd() {
+        closeFrame();
         return active == null
                 ? new FramePosition(nextSegmentId, SegmentHeader.BYTES)
                 : new FramePosition(active.id, active.getSize());
     }
 
-    int getOpenFrameBytes() {
-        return frame.getSize();
-    }
-
-    /** Returns, as a frame, the entries that the current frame has gained since it had {@code earlierBytes}. */
-    Optional<Extent> copyOpenFrame(int earlierBytes) {
-        if (active == null || frame.getSize() == earlierBytes) {
-            return Optional.empty();
-        }
-        ByteBuffer copy = frame.copyEntries(active.header, earlierBytes);
-        return Optional.of(
-                new Extent(active.id, active.header, active.getSize(), active.getSize() + copy.capacity(), copy));
-    }
-
     /** Deletes the sealed segments that {@code isGarbage} accepts, which is called once for each, oldest first. */
     void deleteSegments(Predicate<Segment> isGarbage) {
-        List<Segment> candidates = List.copyOf(segments);
-        segments.clear();
-        for (Segment segment : candidates) {
+        int keptCount = 0;
+        for (Segment segment : segments) {
             if (segment != active && isGarbage.test(segment)) {
                 totalBytes -= segment.getSize();
                 runCount -= segment.runs.size();
-                addMemoryBytes(-segment.getMemoryBytes());
-                deleteFile(segment.id);
+                segment.releaseMemory();
+                if (segment.hasFile) {
+                    log.files.deleteFile(Segment.getFileName(segment.id));
+                }
             } else {
-                segments.add(segment);
+                segments.set(keptCount++, segment);
             }
         }
+        segments.subList(keptCount, segments.size()).clear();
+        updateDiskUse();
+        log.spiller.signalFreedMemory();
     }
 
     /** While this is true, a cut seals no segment. It becomes false before the sealed segments are all deleted. */
@@ -226,37 +189,45 @@ final class SegmentStore {
         return segments;
     }
 
-    boolean isDiskFailing() {
-        return isDiskFailing;
+    /** Returns whether recovery has seen all files, so that a new segment's name is unused. It needs no lock. */
+    boolean isListed() {
+        return isListed;
+    }
+
+    /** It needs no lock. */
+    boolean mayReadDisk() {
+        return mayReadDisk;
+    }
+
+    /** Is called after recovery, and when a segment has gained a file or was deleted. */
+    void updateDiskUse() {
+        boolean hasFile = false;
+        for (Segment segment : segments) {
+            hasFile |= segment.hasFile;
+        }
+        mayReadDisk = hasFile;
     }
 
     long getTotalBytes() {
         return totalBytes;
     }
 
-    /** Returns the size of the frames that the disk refused. */
+    /** Returns the size of the frames that are in no file. */
     long getMemoryBytes() {
-        return memoryBytes;
+        return segments.stream().mapToLong(Segment::getMemoryBytes).sum();
     }
 
-    /** Drops the frames that the disk refused. The store is not used afterwards. */
+    /** Returns the oldest segment that has frames in memory. */
+    @Nullable
+    Segment findSegmentInMemory() {
+        return segments.stream()
+                .filter(segment -> segment.getMemoryBytes() > 0)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Drops the frames that are in no file. The store is not used afterwards. */
     void releaseMemory() {
-        segments.removeIf(segment -> segment.getMemoryBytes() > 0);
-        addMemoryBytes(-memoryBytes);
-    }
-
-    private void addMemoryBytes(long byteCount) {
-        memoryBytes += byteCount;
-        memory.addUnwrittenBytes(byteCount);
-    }
-
-    private void deleteFile(long id) {
-        try {
-            disk.delete(Segment.getFileName(id));
-        } catch (IOException error) {
-            if (!isDiskFailing) {
-                LOG.warn("{} cannot delete segment {}: {}", writerName, Segment.getFileName(id), error.toString());
-            }
-        }
+        segments.forEach(Segment::releaseMemory);
     }
 }

@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The only way to extend one slice in a log. It is thread-safe: the log's lock guards its fields. The volatile ones are also read without it, since it is held during disk writes. */
+/** The only way to extend one slice in a log. It is thread-safe: the log's lock guards its fields. The volatile ones are also read without it, since a rewind can hold it during disk reads. */
 public final class SliceAppender {
     private static final byte[] NO_BYTES = {};
     // A source that has stopped confirming the end of a slice may be disconnected, so the slice is no longer idle.
@@ -31,11 +32,14 @@ public final class SliceAppender {
     long logBytes;
     /** The size of its other runs. */
     long savedLogBytes;
-    /** {@link #nextOffset} at the previous call of {@link WriterLog#syncBacklog}. */
-    long previousSyncOffset;
+    /** {@link #nextOffset} at the previous call of {@link WriterLog#spillOldRecords}. */
+    long previousCheckOffset;
 
     @Nullable
     OffsetRun run;
+
+    /** The latest header that the table has accepted in this round. */
+    volatile @Nullable RowHeader acceptedHeader;
 
     private final WriterLog log;
     private final int slice;
@@ -89,14 +93,17 @@ public final class SliceAppender {
 
     /** Returns whether the table takes typed rows with {@code header}, which ends at {@code headerEnd} of {@code bytes}. Call it before the append. */
     public boolean tryAcceptRows(RowHeader header, byte[] bytes, int headerEnd) {
-        if (log.fields.hasAccepted(header)) {
+        if (header.equals(acceptedHeader)) {
             return true;
         }
         synchronized (log) {
-            return isClosed()
+            boolean isAccepted = isClosed()
+                    || log.fields.hasAccepted(header)
                     || header.parseNames(bytes, headerEnd)
                             .map(names -> log.fields.tryAccept(header, names))
                             .orElse(false);
+            acceptedHeader = isAccepted ? header : null;
+            return isAccepted;
         }
     }
 
@@ -132,6 +139,13 @@ public final class SliceAppender {
                             length)
                     ? AppendStatus.APPENDED
                     : refuseAppend();
+        }
+    }
+
+    /** Runs several appends under one acquisition of the log's lock. */
+    public <T> T runAppends(Supplier<T> appends) {
+        synchronized (log) {
+            return appends.get();
         }
     }
 
@@ -173,8 +187,9 @@ public final class SliceAppender {
 
     public void markCaughtUp() {
         synchronized (log) {
-            boolean isContinuous = isCaughtUp();
-            lastCaughtUpNanos = log.getNanoTime();
+            long nowNanos = log.getNanoTime();
+            boolean isContinuous = isCaughtUpAt(nowNanos);
+            lastCaughtUpNanos = nowNanos;
             if (!isContinuous) {
                 isCaughtUp = true;
                 firstCaughtUpNanos = lastCaughtUpNanos;
@@ -187,7 +202,7 @@ public final class SliceAppender {
         synchronized (log) {
             // One unread sample does not restart the idle timeout: a source whose slices share offsets samples an
             // end before each advance over a hole.
-            if (endOffset > nextOffset && endSamples.isLatestEndAfter(nextOffset)) {
+            if (isCaughtUp && endOffset > nextOffset && endSamples.isLatestEndAfter(nextOffset)) {
                 isCaughtUp = false;
             }
             endSamples.addSample(unixMillis, endOffset, log.getNanoTime());
@@ -197,8 +212,12 @@ public final class SliceAppender {
     /** Returns whether the source has recently confirmed the end of the slice, and has appended nothing since. */
     public boolean isCaughtUp() {
         synchronized (log) {
-            return isCaughtUp && log.getNanoTime() - lastCaughtUpNanos <= CAUGHT_UP_VALIDITY.toNanos();
+            return isCaughtUpAt(log.getNanoTime());
         }
+    }
+
+    private boolean isCaughtUpAt(long nowNanos) {
+        return isCaughtUp && nowNanos - lastCaughtUpNanos <= CAUGHT_UP_VALIDITY.toNanos();
     }
 
     /** Returns the time of the latest {@link #markCaughtUp}. */

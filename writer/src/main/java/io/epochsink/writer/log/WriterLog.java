@@ -7,7 +7,6 @@ import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.writer.staging.RecordEncoding;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -23,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One writer's log. It is thread-safe; its monitor is the log's lock, and is held during disk writes. */
+/**
+ * One writer's log. It is in the process's shared memory until a {@link LogSpiller} moves it to the disk. It is thread-safe;
+ * its monitor is the log's lock. No I/O is done under it, except for a segment that is spilled during a rewind.
+ */
 public final class WriterLog {
     public static final int MAX_JOB_UUID_BYTES = 64;
 
@@ -32,17 +34,18 @@ public final class WriterLog {
     final LogDisk disk;
     final SegmentStore store;
     final LoggedFields fields;
+    final LogFiles files;
+    final LogSpiller spiller;
 
     private final String writerName;
     private final LogCapacity capacity;
-    private final LogMemory memory;
     private final LongSupplier nanoClock;
     private final Executor callbackExecutor;
     private final NavigableMap<Integer, SliceAppender> appenders = new TreeMap<>();
     private final RevokedRecords revokedRecords = new RevokedRecords();
     private volatile boolean isStopped;
-    private boolean isClosed;
-    /** Other logs free that memory without a signal, so each save and sync lets the sources retry. */
+    private boolean hasOldRecords;
+    /** Not every release of memory is signalled, so each save and check lets the sources retry. */
     private boolean isWaitingForSharedMemory;
 
     private long appendedRecordCount;
@@ -58,7 +61,7 @@ public final class WriterLog {
             String writerName,
             LogDisk disk,
             long maxBytes,
-            LogMemory memory,
+            LogSpiller spiller,
             LongSupplier nanoClock,
             Executor callbackExecutor) {
         this.writerName = writerName;
@@ -66,26 +69,30 @@ public final class WriterLog {
         this.capacity = new LogCapacity(maxBytes);
         this.nanoClock = nanoClock;
         this.callbackExecutor = callbackExecutor;
-        store = new SegmentStore(writerName, disk, capacity.getSegmentBytes(), maxBytes / 8, memory);
+        this.spiller = spiller;
+        store = new SegmentStore(writerName, this, capacity.getSegmentBytes(), maxBytes / 8);
         fields = new LoggedFields(disk);
-        this.memory = memory;
-        memory.addLogs(1);
+        files = new LogFiles(writerName, this, disk, spiller);
     }
 
     /** Loads what is readable of an earlier process's log. */
-    public synchronized void recover() {
+    public void recover() {
         store.recoverSegments();
-        if (!fields.tryRecover()) {
-            store.deleteSegments(segment -> true);
-            fields.deleteNames();
+        boolean hasFieldNames = fields.tryRecover();
+        synchronized (this) {
+            if (!hasFieldNames) {
+                deleteRecordsAndFieldNames();
+            }
+            store.updateDiskUse();
         }
+        spiller.addLog(this);
     }
 
     /**
      * Follows each assigned slice through the log from its resume offset, and deletes the segments that add nothing. An
      * appender is kept only if it continues exactly where that replay ends. Cutters of earlier rewinds become invalid.
      */
-    public synchronized Rewind rewind(Align align, WriterAssignment assignment) {
+    public Rewind rewind(Align align, WriterAssignment assignment) {
         int[] slices =
                 assignment.getSlicesList().stream().mapToInt(Integer::intValue).toArray();
         SliceOffsets resumeOffsets = new SliceOffsets(
@@ -94,20 +101,36 @@ public final class WriterLog {
                         .mapToLong(Long::longValue)
                         .toArray(),
                 getResumeFingerprints(assignment));
+        List<Segment> spilled;
+        synchronized (this) {
+            store.sealActiveSegment();
+            spilled = store.getSegments().stream()
+                    .filter(segment -> segment.hasFile)
+                    .toList();
+        }
+        // These checks can read the disk. A sealed segment does not change, so they need no lock.
+        Map<Segment, Boolean> resumeChecks = new HashMap<>();
+        spilled.forEach(segment -> resumeChecks.put(segment, ResumeCheck.matchesSegment(disk, segment, resumeOffsets)));
+        return rewindTo(align, slices, resumeOffsets, resumeChecks);
+    }
+
+    private synchronized Rewind rewindTo(
+            Align align, int[] slices, SliceOffsets resumeOffsets, Map<Segment, Boolean> resumeChecks) {
         LogIdentity identity = LogIdentity.of(align);
         store.switchIdentity(identity);
 
         boolean keepsFieldIds = fields.switchLayout(align);
+        appenders.values().forEach(appender -> appender.acceptedHeader = null);
         if (!keepsFieldIds) {
             LOG.info("{} reads its source again, because a field id in its log now means another column", writerName);
-            store.deleteSegments(segment -> true);
-            fields.deleteNames();
+            deleteRecordsAndFieldNames();
         }
         Map<LogIdentity, Boolean> compatibility = new HashMap<>(Map.of(identity, true));
         SliceOffsets endOffsets = resumeOffsets.copy();
         store.deleteSegments(segment -> !isCompatible(segment.header.identity(), align, compatibility));
         if (!store.getSegments().stream()
-                .allMatch(segment -> ResumeCheck.matchesSegment(disk, segment, resumeOffsets))) {
+                .allMatch(segment -> resumeChecks.computeIfAbsent(
+                        segment, key -> ResumeCheck.matchesSegment(disk, key, resumeOffsets)))) {
             LOG.info("{} reads its source again, because its log lacks the fingerprint of a saved offset", writerName);
             store.deleteSegments(segment -> true);
         }
@@ -182,10 +205,17 @@ public final class WriterLog {
         return revoked;
     }
 
-    /** Revokes and returns all appenders, and deletes all records. */
-    public synchronized List<SliceAppender> discardRecords() {
-        List<SliceAppender> revoked = revokeAppenders();
-        store.deleteSegments(segment -> true);
+    /**
+     * Revokes and returns all appenders, and deletes all records. It waits for the deletion of their files, which a restart
+     * would otherwise replay. See journal/bug-discarded-log-replayed.md.
+     */
+    public List<SliceAppender> discardRecords() {
+        List<SliceAppender> revoked;
+        synchronized (this) {
+            revoked = revokeAppenders();
+            store.deleteSegments(segment -> true);
+        }
+        files.writeFrames(0);
         return revoked;
     }
 
@@ -201,50 +231,29 @@ public final class WriterLog {
                 .thenApply(ignored -> coversRevokedRecords && futures.stream().allMatch(CompletableFuture::join));
     }
 
-    /** Syncs the log if a record from before the previous call is still unsaved. Others are cheap to read again. */
-    public void syncBacklog() {
-        boolean hasBacklog = false;
-        synchronized (this) {
-            for (SliceAppender appender : appenders.values()) {
-                hasBacklog |= appender.getSavedOffset() < appender.previousSyncOffset;
-                appender.previousSyncOffset = appender.nextOffset;
-            }
-            if (isWaitingForSharedMemory) {
-                signalFreedSpace();
-            }
-        }
-        if (hasBacklog) {
-            sync();
-        }
-    }
-
-    /** Makes all appended records durable. No commit waits for this: it only saves a re-read after a power loss. */
+    /** Writes and syncs all appended records on the calling thread. No commit needs this: it only saves a re-read. */
     public void sync() {
-        synchronized (this) {
-            store.flushFrame();
-        }
-        try {
-            disk.sync();
-        } catch (IOException error) {
-            LOG.warn("{} cannot sync its log: {}", writerName, error.toString());
-        }
+        files.writeFrames(getMemoryBytes());
+        files.syncFiles();
     }
 
-    /** Revokes and returns all appenders, and releases the disk. */
-    public synchronized List<SliceAppender> close() {
-        List<SliceAppender> revoked = revokeAppenders();
-        if (!isClosed) {
-            isClosed = true;
-            store.releaseMemory();
-            memory.addLogs(-1);
-        }
-        disk.close();
-        return revoked;
+    /**
+     * Leaves the unsaved records on the disk, and releases the memory and the files. The appenders must be revoked. A log
+     * that has never needed the disk does not wait for it.
+     */
+    public CompletableFuture<Void> close() {
+        spiller.removeLog(this);
+        return files.close();
     }
 
-    /** Returns whether the latest write has failed. It does not block. */
+    /** Returns whether the log is not recovered yet, or has segments with files. It does not block. */
+    public boolean mayReadDisk() {
+        return store.mayReadDisk();
+    }
+
+    /** Returns whether the log needs the disk, and its latest write has failed. It does not block. */
     public boolean isDiskFailing() {
-        return store.isDiskFailing();
+        return files.isDiskFailing();
     }
 
     public synchronized LogStatistics getStatistics() {
@@ -267,7 +276,7 @@ public final class WriterLog {
             int length) {
         checkArgument(
                 position.endFingerprint() >= 0, "Cannot append the negative fingerprint %s", position.endFingerprint());
-        boolean hasSharedMemory = memory.hasSpace(store.getMemoryBytes() > 0, length);
+        boolean hasSharedMemory = spiller.hasSpace(this, appender.logBytes, appenders.size(), length);
         isWaitingForSharedMemory |= !hasSharedMemory;
         if (!hasSharedMemory || !capacity.hasSpace(store, appender, appenders.size(), length)) {
             fullCount++;
@@ -284,6 +293,36 @@ public final class WriterLog {
         return true;
     }
 
+    /** Starts a spill if a record from before the previous call is still unsaved, or if no round can save the records. */
+    synchronized void spillOldRecords() {
+        hasOldRecords = appenders.isEmpty() && store.getMemoryBytes() > 0;
+        for (SliceAppender appender : appenders.values()) {
+            hasOldRecords |= appender.getSavedOffset() < appender.previousCheckOffset;
+            appender.previousCheckOffset = appender.nextOffset;
+        }
+        if (hasOldRecords) {
+            files.startSpill();
+        } else {
+            files.clearFailure();
+        }
+        signalFreedMemory();
+    }
+
+    /** Returns the result of the latest {@link #spillOldRecords}. The caller holds the lock. */
+    boolean hasOldRecords() {
+        return hasOldRecords;
+    }
+
+    synchronized long getMemoryBytes() {
+        return store.getMemoryBytes();
+    }
+
+    synchronized void signalFreedMemory() {
+        if (isWaitingForSharedMemory) {
+            signalFreedSpace();
+        }
+    }
+
     boolean isStopped() {
         return isStopped;
     }
@@ -294,6 +333,12 @@ public final class WriterLog {
 
     void runCallback(Runnable callback) {
         callbackExecutor.execute(callback);
+    }
+
+    private void deleteRecordsAndFieldNames() {
+        store.deleteSegments(segment -> true);
+        fields.clearNames();
+        files.deleteFile(LoggedFields.FILE_NAME);
     }
 
     private void revokeAppender(SliceAppender appender) {

@@ -32,6 +32,9 @@ public final class Field {
     public final boolean isRequired;
     public final Field[] children;
 
+    /** Iceberg's {@code write-default} in its internal representation. Only a field of a primitive type can have one. */
+    final @Nullable Object defaultValue;
+
     /** Numbers the fields of a schema so that siblings are consecutive. */
     final int ordinal;
 
@@ -67,6 +70,7 @@ public final class Field {
         name = field.name();
         comment = Objects.requireNonNullElse(field.doc(), "");
         isRequired = field.isRequired();
+        defaultValue = field.writeDefault();
         index = position.index();
         path = position.path();
         ordinal = position.ordinal();
@@ -203,7 +207,7 @@ public final class Field {
 
     public void checkRequiredChildren(@Nullable Object[] values) throws InvalidValueException {
         for (int position = 0; position < children.length; position++) {
-            if (values[position] == null) {
+            if (values[position] == null && children[position].defaultValue == null) {
                 children[position].checkNullAllowed();
             }
         }

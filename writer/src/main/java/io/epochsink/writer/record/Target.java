@@ -1,11 +1,17 @@
 package io.epochsink.writer.record;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import io.epochsink.protocol.SourceFieldComments;
+import io.epochsink.protocol.v1.ComputedColumn;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.storage.DeadLetterReason;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param column null if the table has none for the value as a whole
  * @param routes the job's mappings that lead to the value or into it
  * @param ignoresUnknown whether a part without a column is dropped, instead of making a bad record
+ * @param consumedPaths the values that need no column, because an expression reads them
  */
 public record Target(
         String path,
@@ -27,7 +34,8 @@ public record Target(
         @Nullable Field parent,
         @Nullable Field column,
         List<Route> routes,
-        boolean ignoresUnknown) {
+        boolean ignoresUnknown,
+        Set<String> consumedPaths) {
     /** A mapped {@code column} of the struct {@code parent}, and the remaining field names that lead to its value. */
     public record Route(List<String> names, Field parent, Field column) {
         public boolean startsWith(String name) {
@@ -107,16 +115,36 @@ public record Target(
     }
 
     public static Target createRoot(@Nullable Field column, List<Route> routes, boolean ignoresUnknown) {
-        return new Target("", "", null, column, routes, ignoresUnknown);
+        return new Target("", "", null, column, routes, ignoresUnknown, Set.of());
+    }
+
+    /** Returns the target of the values of a job. Under {@code add_column}, a field that an expression reads still gets its column. */
+    public static Target createValueRoot(Field root, List<Route> routes, JobSpec spec) {
+        Set<String> consumedPaths = new HashSet<>();
+        spec.getExpressions()
+                .getInputsList()
+                .forEach(input -> consumedPaths.add(String.join(".", input.getPathList())));
+        consumedPaths.remove("");
+        if (spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
+            consumedPaths.retainAll(Lists.transform(spec.getExpressions().getColumnsList(), ComputedColumn::getColumn));
+        }
+        return new Target(
+                "",
+                "",
+                null,
+                root,
+                routes,
+                spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE,
+                consumedPaths);
     }
 
     public Target withRoutes(List<Route> newRoutes) {
-        return new Target(path, name, parent, column, newRoutes, ignoresUnknown);
+        return new Target(path, name, parent, column, newRoutes, ignoresUnknown, consumedPaths);
     }
 
     /** Returns the target of the same value in the column {@code columnName} of {@code struct}, which may be missing. */
     public Target withColumn(@Nullable Field struct, String columnName, @Nullable Field newColumn) {
-        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown);
+        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown, consumedPaths);
     }
 
     /** Returns the column if it is a struct. */
@@ -126,8 +154,9 @@ public record Target(
 
     /** Returns the target of a field, which has {@code ownColumn} and the routes that {@code leadsToField} accepts. */
     public Target enterField(String fieldName, @Nullable Field ownColumn, Predicate<Route> leadsToField) {
+        String fieldPath = path.isEmpty() ? fieldName : path + "." + fieldName;
         return new Target(
-                path.isEmpty() ? fieldName : path + "." + fieldName,
+                fieldPath,
                 fieldName,
                 findStruct(),
                 ownColumn,
@@ -137,7 +166,8 @@ public record Target(
                                 .filter(leadsToField)
                                 .map(Route::dropFirstName)
                                 .toList(),
-                ignoresUnknown);
+                ignoresUnknown || (ownColumn == null && consumedPaths.contains(fieldPath)),
+                consumedPaths);
     }
 
     /** Returns the target of an element of a list, or of a part of a map. Only mappings of columns inside it apply. */
@@ -145,7 +175,7 @@ public record Target(
         List<Route> innerRoutes = routes.stream()
                 .filter(route -> item.hasDescendant(route.column))
                 .toList();
-        return new Target(path, name, null, item, innerRoutes, ignoresUnknown);
+        return new Target(path, name, null, item, innerRoutes, ignoresUnknown, Set.of());
     }
 
     /** Returns one target for each column that takes the value. No route of theirs ends at the value. */
@@ -163,15 +193,17 @@ public record Target(
                 (isOwn ? ownRoutes : otherRoutes).add(route);
             } else if (route.parent.isRoot() || route.parent.equals(parent)) {
                 // A nested column can be written only while its struct is open.
-                targets.add(new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown));
+                targets.add(
+                        new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown, consumedPaths));
             }
         }
         if (column != null) {
-            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown));
+            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown, consumedPaths));
         }
         if (targets.isEmpty() || !otherRoutes.isEmpty()) {
             // Another target saves the whole value, if there is one.
-            targets.add(new Target(path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty()));
+            targets.add(new Target(
+                    path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty(), consumedPaths));
         }
         return targets;
     }

@@ -158,7 +158,7 @@ final class EarlyStaging {
         current = null;
     }
 
-    /** A log's lock can be held during a disk write, so the event loop does not take it. */
+    /** A log's lock can be held during a disk read, so the event loop does not take it. */
     private void readPart(Speculation speculation) {
         if (speculation.isPartInProgress) {
             return;

@@ -31,7 +31,25 @@ final class GroupCutter {
     /** Each epoch has a file for every partition, so the limit reaches its maximum in few epochs. */
     private static final int GROWTH_FACTOR = 4;
 
-    private static final long MAX_BYTES = 64 << 20;
+    /** Beyond this size the limit follows {@link #TARGET_STAGING_TIME}. */
+    private static final long BASE_BYTES = 64 << 20;
+
+    private static final long MAX_BYTES = 512 << 20;
+
+    /**
+     * A backlog's epoch is staged while the previous one commits, so the encoders wait only for a commit that takes longer than
+     * this. All groups of a job aim at the same time, so none waits long for the others. See journal/catch-up.md.
+     */
+    private static final Duration TARGET_STAGING_TIME = Duration.ofSeconds(2);
+
+    /** Under overload, epochs shrink to this time. It is long enough that the latency of a slow store costs little throughput. */
+    private static final Duration MAX_STAGING_TIME = Duration.ofSeconds(8);
+
+    /** An epoch with smaller files takes its time for their number, so it does not shrink. */
+    private static final long MIN_BYTES_PER_FILE = 1 << 20;
+
+    /** A log holds the epoch that commits, the one that is staged, and the records that the source appends meanwhile. */
+    private static final int EPOCHS_PER_LOG = 3;
 
     /** What the group of a process's next round starts with, so that frequent rounds neither slow nor starve a backlog. */
     record History(long maxBytes, boolean hasBacklog, Map<Integer, Integer> omittedEpochCounts) {
@@ -61,6 +79,10 @@ final class GroupCutter {
     private int shortenedFileCount;
     private long maxBytes;
     private long reportedBytes;
+
+    /** What fits the stager's memory, by the last epoch that did not. A shortened epoch reads its logs twice. */
+    private long memoryLimitBytes = MAX_BYTES;
+
     private EpochLimit cutLimit = EpochLimit.EPOCH_LIMIT_BYTES;
 
     GroupCutter(List<EpochCutter> cutters, Duration idleTimeout, History history) {
@@ -73,7 +95,7 @@ final class GroupCutter {
     /** It may be called during a cut. An epoch that was abandoned may have been too large, so the limit starts again. */
     History getHistory(boolean isEpochAbandoned) {
         return new History(
-                Longs.constrainToRange(isEpochAbandoned ? 0 : 2 * reportedBytes, INITIAL_BYTES, MAX_BYTES),
+                Longs.constrainToRange(isEpochAbandoned ? 0 : 2 * reportedBytes, INITIAL_BYTES, BASE_BYTES),
                 inputOrder.hasBacklog(),
                 inputOrder.getOmittedEpochCounts());
     }
@@ -120,12 +142,15 @@ final class GroupCutter {
         List<LogEpoch> epochs = new ArrayList<>();
         for (EpochCutter cutter : cutters) {
             try {
-                epochs.add(cutter.cutEpoch(logBytes, smallBacklogBytes, idleTimeout));
+                long logLimitBytes = logBytes <= BASE_BYTES
+                        ? BASE_BYTES
+                        : Math.max(BASE_BYTES, cutter.getLogStatistics().maxBytes() / EPOCHS_PER_LOG);
+                epochs.add(cutter.cutEpoch(Math.min(logBytes, logLimitBytes), smallBacklogBytes, idleTimeout));
             } catch (IOException error) {
                 throw new UnreadableLogException(epochs.size(), error);
             }
         }
-        maxBytes = Math.min(GROWTH_FACTOR * maxBytes, MAX_BYTES);
+        maxBytes = Math.min(GROWTH_FACTOR * maxBytes, BASE_BYTES);
         return epochs;
     }
 
@@ -162,6 +187,10 @@ final class GroupCutter {
             List<LogEpoch> offered, List<LogEpoch> reported, int fileCount, boolean isMemoryExhausted) {
         inputOrder.recordReportedEpoch(offered, reported);
         reportedBytes = reported.stream().mapToLong(LogEpoch::getPayloadBytes).sum();
+        memoryLimitBytes = Longs.constrainToRange(
+                isMemoryExhausted ? reportedBytes * 7 / 8 : memoryLimitBytes + memoryLimitBytes / 64,
+                BASE_BYTES,
+                MAX_BYTES);
         if (reported.stream().noneMatch(epoch -> epoch.getSummary().hasBacklog()) || isMemoryExhausted) {
             maxBytesPerLog = MAX_BYTES;
         } else if (offered.equals(reported) && fileCount > 0) {
@@ -176,6 +205,18 @@ final class GroupCutter {
                     * 3
                     / 4;
             shortenedFileCount = fileCount;
+        }
+    }
+
+    /** Adapts the next cut to the rate at which the reported epoch was staged, in {@code fileCount} files. */
+    void recordStagingTime(Duration stagingTime, int fileCount) {
+        double bytesPerSecond = 1e9 * reportedBytes / Math.max(1, stagingTime.toNanos());
+        long targetBytes = Math.min(2 * reportedBytes, (long) (bytesPerSecond * TARGET_STAGING_TIME.toSeconds()));
+        if (targetBytes > BASE_BYTES) {
+            maxBytes = Math.min(targetBytes, memoryLimitBytes);
+        } else if (stagingTime.compareTo(TARGET_STAGING_TIME) > 0) {
+            long minBytes = Math.max(INITIAL_BYTES, fileCount * MIN_BYTES_PER_FILE);
+            maxBytes = Math.min(maxBytes, Math.max(minBytes, (long) (bytesPerSecond * MAX_STAGING_TIME.toSeconds())));
         }
     }
 

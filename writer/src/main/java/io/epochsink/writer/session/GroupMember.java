@@ -24,6 +24,8 @@ final class GroupMember {
 
         void beforeEpochClose();
 
+        boolean mayReadDisk();
+
         String getSourceError();
 
         void onReported(Report report, Instant scheduledCloseTime);

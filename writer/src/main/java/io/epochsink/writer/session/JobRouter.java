@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.CoordinatorMessage;
 import io.epochsink.protocol.v1.JobOwner;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
+import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.StagingStep;
 import io.epochsink.protocol.v1.WatchJob;
 import io.epochsink.protocol.v1.WriterAssignment;
@@ -229,7 +230,8 @@ final class JobRouter {
         if (message.hasReport()) {
             isUploadOverdue = false;
         } else if (message.getStagingStatus().getStep() == StagingStep.STAGING_STEP_UPLOADING) {
-            isUploadOverdue |= !message.getStagingStatus().getIsAdvancing();
+            StagingStatus status = message.getStagingStatus();
+            isUploadOverdue = !status.getIsThrottled() && (isUploadOverdue || !status.getIsAdvancing());
         }
         connection.send(message.setJob(jobName).build());
     }

@@ -23,10 +23,15 @@ final class LogWorker {
     private final SessionListener listener;
     private final Executor executor;
 
-    LogWorker(WriterLog log, SessionListener listener, Executor sharedExecutor) {
+    LogWorker(WriterLog log, SessionListener listener, SessionContext context) {
         this.log = log;
         this.listener = listener;
-        executor = MoreExecutors.newSequentialExecutor(sharedExecutor);
+        executor = MoreExecutors.newSequentialExecutor(
+                task -> context.selectLogExecutor(log.mayReadDisk()).execute(task));
+    }
+
+    boolean mayReadDisk() {
+        return log.mayReadDisk();
     }
 
     boolean isDiskFailing() {
@@ -81,7 +86,8 @@ final class LogWorker {
     }
 
     CompletableFuture<Void> closeLog() {
-        return CompletableFuture.runAsync(() -> notifyRevoked(log.close()), executor);
+        revokeAppenders();
+        return CompletableFuture.completedFuture(log).thenComposeAsync(WriterLog::close, executor);
     }
 
     private void notifyRevoked(List<SliceAppender> appenders) {

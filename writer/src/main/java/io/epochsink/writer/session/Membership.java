@@ -172,6 +172,11 @@ final class Membership implements GroupMember.Session {
     }
 
     @Override
+    public boolean mayReadDisk() {
+        return owner.logWorker().mayReadDisk();
+    }
+
+    @Override
     public String getSourceError() {
         return sourceError;
     }

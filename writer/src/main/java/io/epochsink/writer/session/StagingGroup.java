@@ -10,17 +10,20 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Progress;
+import io.epochsink.protocol.v1.RecordSelection;
 import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.writer.deduplication.KeyPositions;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.LogMark;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
 import io.epochsink.writer.log.UnreadableLogException;
+import io.epochsink.writer.record.JobFailureException;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import io.epochsink.writer.staging.StagedEpoch;
@@ -56,6 +59,10 @@ final class StagingGroup {
     private static final long VERY_LATE_MICROS = TimeUnit.MINUTES.toMicros(5);
 
     private static final Duration STATUS_INTERVAL = Duration.ofSeconds(1);
+
+    /** The stager reports throttling for all jobs together. After this long, a job's uploads may be failing in this process alone. */
+    private static final Duration MAX_THROTTLED_UPLOAD_TIME = Duration.ofMinutes(1);
+
     // Far above any window that a coordinator grants; it bounds memory if closed_epoch is invalid.
     private static final int MAX_UNSAVED_EPOCH_COUNT = 1_024;
     /** With more files, the parallel metadata upload saves little beside the cost of sending the report twice. */
@@ -93,6 +100,10 @@ final class StagingGroup {
     private long sourceTimeMicros = Long.MIN_VALUE;
 
     private GroupCutter.History history = GroupCutter.History.NONE;
+
+    /** The deduplication state before {@link #nextEpoch}. */
+    private KeyPositions keys;
+
     private @Nullable GroupCutter cutter;
     /** Exists while {@link #nextEpoch} is closed. */
     private @Nullable StagingMonitor monitor;
@@ -114,6 +125,7 @@ final class StagingGroup {
         this.sender = sender;
         loop = context.loop();
         nextEpoch = align.getResumeEpoch();
+        keys = KeyPositions.readFrom(align);
         earlyStaging = new EarlyStaging(
                 context,
                 Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getEpochIntervalMs())));
@@ -261,7 +273,8 @@ final class StagingGroup {
         boolean hasBacklog =
                 records.stream().anyMatch(epoch -> epoch.getSummary().hasBacklog());
         staging = earlyStaging.stageEpoch(
-                createRequest(inputs, hasBacklog ? 0 : extraRequestCount, epochMonitor::countWork),
+                createRequest(inputs, hasBacklog ? 0 : extraRequestCount, epochMonitor::countWork)
+                        .withKeys(selectKeys(records)),
                 records,
                 epochMonitor::observeInputs,
                 encoded -> continueAfter(
@@ -278,11 +291,17 @@ final class StagingGroup {
         });
     }
 
+    private KeyPositions selectKeys(List<LogEpoch> records) {
+        return align.getSpec().hasDeduplication()
+                ? keys.withRanges(records.stream().flatMap(epoch -> epoch.getSummary().ranges().stream()))
+                : keys;
+    }
+
     /** Lets the coordinator store the epoch's metadata in parallel with its files. A shortened epoch has no draft. */
     private void sendDraftReport(long epoch, List<LogEpoch> records, StagedEpoch encoded) {
         if (epoch != nextEpoch
                 || !align.getIsGroup()
-                || encoded.files().isEmpty()
+                || (encoded.files().isEmpty() && encoded.selection().getKeyUpdatesCount() == 0)
                 || encoded.files().size() > MAX_DRAFT_FILE_COUNT
                 || !records.stream().allMatch(cut -> GroupCutter.hasRecordCounts(cut, encoded.recordCounts()))) {
             return;
@@ -307,6 +326,9 @@ final class StagingGroup {
     private Report.Builder addFiles(Report.Builder report, StagedEpoch staged) {
         if (!staged.recordCounts().isEmpty()) {
             report.setMatchedMappings(staged.matchedMappings());
+        }
+        if (!staged.selection().equals(RecordSelection.getDefaultInstance())) {
+            report.setSelection(staged.selection());
         }
         staged.unmatchedKeys()
                 .ifPresent(keys -> report.setListsUnmatchedKeys(true).addAllUnmatchedKeys(keys));
@@ -383,6 +405,10 @@ final class StagingGroup {
                         .addAllPeerReports(parts.subList(1, parts.size()))));
         unsaved.addLast(new ReportedEpoch(nextEpoch, records, reports, staged.withoutRows(), scheduledCloseTime));
         getCutter().recordReportedEpoch(offered, records, staged.countDataFiles(), staged.isMemoryExhausted());
+        if (offered.equals(records) || staged.isMemoryExhausted()) {
+            getCutter().recordStagingTime(Objects.requireNonNull(monitor).getStagingTime(), staged.countDataFiles());
+        }
+        keys = keys.applyUpdates(staged.selection());
         finishEpoch(records);
     }
 
@@ -406,13 +432,22 @@ final class StagingGroup {
 
     private StagingRequest createRequest(List<StagingInput> inputs, double requestCount, Runnable onProgress) {
         return new StagingRequest(
-                align, members.get(0).assignment.getMemberIndex(), nextEpoch, inputs, limits, requestCount, onProgress);
+                align,
+                members.get(0).assignment.getMemberIndex(),
+                nextEpoch,
+                inputs,
+                limits,
+                requestCount,
+                onProgress,
+                keys);
     }
 
     private void sendStatus() {
         // A coordinator that forms no groups would refuse the message.
         if (monitor != null && align.getIsGroup()) {
-            StagingStatus.Builder status = monitor.sampleStatus();
+            boolean isThrottled =
+                    context.stager().isThrottled() && monitor.getUploadTime().compareTo(MAX_THROTTLED_UPLOAD_TIME) < 0;
+            StagingStatus.Builder status = monitor.sampleStatus().setIsThrottled(isThrottled);
             members.stream()
                     .filter(member -> !member.rewind.isDone())
                     .forEach(member -> status.addBlockedWriterIds(member.assignment.getWriterId()));
@@ -437,7 +472,8 @@ final class StagingGroup {
     }
 
     private void readLogs(Supplier<List<LogEpoch>> operation, Consumer<List<LogEpoch>> nextStep) {
-        continueAfter(CompletableFuture.supplyAsync(operation, context.logExecutor()), nextStep);
+        boolean mayReadDisk = members.stream().anyMatch(member -> member.session.mayReadDisk());
+        continueAfter(CompletableFuture.supplyAsync(operation, context.selectLogExecutor(mayReadDisk)), nextStep);
     }
 
     /** Every asynchronous result passes through here, so none has an effect after the group has stopped. */
@@ -468,7 +504,7 @@ final class StagingGroup {
             failed = List.of(members.get(unreadable.indexInGroup));
         } else if (error instanceof UnreadableLogException unreadable) {
             failed = listOwners(unreadable.getSlice());
-        } else if (error instanceof SchemaChangeException) {
+        } else if (error instanceof SchemaChangeException || error instanceof JobFailureException) {
             failed = members.subList(0, 1);
         } else if (error instanceof BadRecordException badRecord) {
             failed = listOwners(badRecord.getSlice());

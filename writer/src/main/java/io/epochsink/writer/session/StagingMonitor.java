@@ -24,6 +24,7 @@ final class StagingMonitor {
     private static final long MIN_UPLOAD_BYTES_PER_SECOND = 16 << 20;
 
     private final EventLoop loop;
+    private final long closeNanos;
     private final AtomicLong processWorkCount;
     private final AtomicLong epochWorkCount = new AtomicLong();
     private final AtomicInteger openCursorCount = new AtomicInteger();
@@ -36,6 +37,7 @@ final class StagingMonitor {
     /** {@code previousUploadTime} is that of the group's previous epoch, which had at least half the byte limit. */
     StagingMonitor(EventLoop loop, AtomicLong processWorkCount, Duration previousUploadTime) {
         this.loop = loop;
+        closeNanos = loop.getNanoTime();
         this.processWorkCount = processWorkCount;
         expectedUploadTime = previousUploadTime.multipliedBy(2);
         sampledProcessWorkCount = processWorkCount.get();
@@ -74,6 +76,11 @@ final class StagingMonitor {
         sampledProcessWorkCount = processCount;
         sampledEpochWorkCount = epochCount;
         return status;
+    }
+
+    /** Returns the time since the epoch was closed. */
+    Duration getStagingTime() {
+        return loop.getElapsed(closeNanos);
     }
 
     /** Returns the time since the stager stopped reading records. */

@@ -16,8 +16,10 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
+import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.runtime.Secrets;
 import io.epochsink.writer.log.WriterLog;
+import io.epochsink.writer.record.JobFailureException;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.session.SessionState.Connected;
 import io.epochsink.writer.session.SessionState.Disconnected;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +41,8 @@ import org.slf4j.event.Level;
 public final class WriterSession {
     private static final Logger LOG = LoggerFactory.getLogger(WriterSession.class);
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(20);
+    private static final ExponentialBackoff JOIN_DELAYS =
+            new ExponentialBackoff(Duration.ofSeconds(2), Duration.ofSeconds(30));
     // A member that reconnects is refused once, just before its Join opens a round in which it keeps its slices.
     private static final Duration STANDBY_REVOCATION_DELAY = Duration.ofSeconds(5);
 
@@ -48,7 +53,6 @@ public final class WriterSession {
     private final LogWorker logWorker;
     private final SessionCounters counters = new SessionCounters();
 
-    private final Backoff joinBackoff;
     private final Backoff failureBackoff;
     private final RewindGuard rewindGuard = new RewindGuard();
 
@@ -67,8 +71,7 @@ public final class WriterSession {
         this.jobName = jobName;
         this.writerId = writerId;
         this.listener = listener;
-        logWorker = new LogWorker(log, listener, context.logExecutor());
-        joinBackoff = new Backoff(Duration.ofSeconds(2), Duration.ofSeconds(30), context.random());
+        logWorker = new LogWorker(log, listener, context);
         failureBackoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(10), context.random());
     }
 
@@ -121,7 +124,10 @@ public final class WriterSession {
     }
 
     /** Closes the log after the operations that are queued. The session must have left its job. */
-    public CompletableFuture<Void> closeLog() {
+    public CompletableFuture<Void> closeLog(boolean keepsRecords) {
+        if (!keepsRecords) {
+            logWorker.discardRecords();
+        }
         return logWorker.closeLog();
     }
 
@@ -334,15 +340,20 @@ public final class WriterSession {
     }
 
     private void startJoining(NodeConnection owner, @Nullable RoundId round) {
-        joinBackoff.reset();
         Join.Builder join =
                 Join.newBuilder().setWriterId(writerId).setSequence(sequence).setSupportsGroups(true);
-        sendJoin(owner, round == null ? join.build() : join.setRound(round).build());
+        sendJoin(owner, round == null ? join.build() : join.setRound(round).build(), 0);
     }
 
-    /** Repeats an unanswered Join unchanged, so that a slow coordinator still sees one session. */
-    private void sendJoin(NodeConnection owner, Join join) {
-        setState(new Joining(owner, context.loop().schedule(joinBackoff.nextDelay(), () -> sendJoin(owner, join))));
+    /**
+     * Repeats an unanswered Join unchanged, so that a slow coordinator still sees one session. Repeats are due at whole
+     * seconds, so those of a process share a batch. A node reads one batch at a time, and thousands would delay the reports.
+     */
+    private void sendJoin(NodeConnection owner, Join join, int repeatCount) {
+        Duration delay = JOIN_DELAYS
+                .getDelay(repeatCount)
+                .minusNanos(Math.floorMod(context.loop().getNanoTime(), TimeUnit.SECONDS.toNanos(1)));
+        setState(new Joining(owner, context.loop().schedule(delay, () -> sendJoin(owner, join, repeatCount + 1))));
         if (!listener.isQueueFull()) {
             counters.joinCount.incrementAndGet();
             listener.onJoin(sequence);
@@ -386,6 +397,9 @@ public final class WriterSession {
     private void onStagingFailure(RoundId round, Throwable error) {
         if (error instanceof BadRecordException badRecord) {
             failJobOnBadRecord(badRecord);
+        } else if (error instanceof JobFailureException) {
+            sendFailJob(String.valueOf(error.getMessage()));
+            rejoinAfter(failureBackoff.nextDelay());
         } else if (error instanceof SchemaChangeException change) {
             // The log is kept, and the round that follows the request stages it again.
             sendToOwner(WriterMessage.newBuilder()

@@ -37,6 +37,11 @@ public interface EpochStager {
         return Optional.empty();
     }
 
+    /** Returns whether object storage has recently throttled an upload of any job. */
+    default boolean isThrottled() {
+        return false;
+    }
+
     /** Prepares in the background for the first epoch of a round. */
     default void warmUp(Align align) {}
 }

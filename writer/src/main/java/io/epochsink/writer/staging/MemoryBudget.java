@@ -10,7 +10,7 @@ public record MemoryBudget(long heapBytes) {
     /** The upper bound of an encoder thread's log frame, column batch and page buffers. */
     private static final long ENCODER_THREAD_BYTES = 16 << 20;
 
-    private static final long MAX_LOG_BYTES = 32 << 20;
+    private static final long MAX_LOG_BYTES = 512 << 20;
 
     static final int MAX_ENCODER_THREAD_COUNT = 8;
 
@@ -24,14 +24,19 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 8;
     }
 
-    /** Returns the limit for the buffers of all logs, and for frames that a failing disk refuses. */
+    /** Returns the limit for the records of all logs that are not on the disk. */
     public long getLogBytes() {
-        return Math.min(heapBytes / 16, MAX_LOG_BYTES);
+        return Math.min(heapBytes / 8, MAX_LOG_BYTES);
     }
 
     /** Returns the limit for decoded rows, and for encoded files until they are stored. */
     long getStagingBytes() {
         return heapBytes / 4;
+    }
+
+    /** Returns the limit for the deduplication keys of all jobs. */
+    long getKeyBytes() {
+        return heapBytes / 5;
     }
 
     long getPlanCacheBytes() {

@@ -5,7 +5,6 @@ import com.google.common.math.LongMath;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /** The event times of a slice's latest records, among which a small minority cannot lead. See journal/source-time.md. */
@@ -64,7 +63,11 @@ final class RecentTimes {
     }
 
     private long computeSupportedMicros() {
-        long[] sorted = Arrays.copyOf(micros, (int) Math.min(addedCount, CAPACITY));
+        // In the order of their arrival, the times are nearly sorted.
+        long[] sorted = new long[(int) Math.min(addedCount, CAPACITY)];
+        int oldestIndex = (int) ((addedCount - sorted.length) % CAPACITY);
+        System.arraycopy(micros, oldestIndex, sorted, 0, sorted.length - oldestIndex);
+        System.arraycopy(micros, 0, sorted, sorted.length - oldestIndex, oldestIndex);
         Arrays.sort(sorted);
         int quartileIndex = sorted.length * 3 / 4;
         if (sorted[quartileIndex] == NO_TIME) {
@@ -74,9 +77,16 @@ final class RecentTimes {
         while (sorted[medianIndex] == NO_TIME) {
             medianIndex++;
         }
+        int index = medianIndex;
+        while (index + 1 < sorted.length
+                && LongMath.saturatedSubtract(sorted[index + 1], sorted[index]) <= MIN_GAP_MICROS) {
+            index++;
+        }
+        if (index + 1 == sorted.length) {
+            return sorted[index];
+        }
         long gapMicros = Math.max(
                 MIN_GAP_MICROS, (long) (GAP_FACTOR * computeUsualDistance(sorted, medianIndex, quartileIndex)));
-        int index = medianIndex;
         while (index + 1 < sorted.length
                 && (LongMath.saturatedSubtract(sorted[index + 1], sorted[index]) <= gapMicros
                         || (index < quartileIndex && isReachedByMajority(sorted[index + 1]))
@@ -128,19 +138,26 @@ final class RecentTimes {
             // Fewer than eight times have no pattern.
             return (double) sorted[lastIndex] - (double) sorted[firstIndex];
         }
-        double[] distances = streamDistances(sorted, 0, lastIndex).sorted().toArray();
-        int pauseCount = IntMath.divide(distances.length, DISTANCES_PER_PAUSE, RoundingMode.UP);
-        double maxDistance = distances[Math.max(0, distances.length - 1 - pauseCount)];
-        return streamDistances(sorted, firstIndex, lastIndex)
-                .map(distance -> Math.min(distance, maxDistance))
-                .average()
-                .orElseThrow();
-    }
-
-    private static DoubleStream streamDistances(long[] sorted, int firstIndex, int lastIndex) {
-        return IntStream.range(firstIndex, lastIndex)
-                .filter(index -> sorted[index] != NO_TIME)
-                .mapToDouble(index -> (double) sorted[index + 1] - (double) sorted[index]);
+        int knownIndex = 0;
+        while (sorted[knownIndex] == NO_TIME) {
+            knownIndex++;
+        }
+        int distanceCount = lastIndex - knownIndex;
+        int pauseCount = IntMath.divide(distanceCount, DISTANCES_PER_PAUSE, RoundingMode.UP);
+        // In decreasing order. The last is the largest distance that is no pause.
+        double[] largest = new double[pauseCount + 1];
+        for (int index = knownIndex + 1; index <= lastIndex; index++) {
+            double distance = getDistanceBefore(sorted, index);
+            for (int rank = pauseCount; rank >= 0 && largest[rank] < distance; rank--) {
+                largest[Math.min(rank + 1, pauseCount)] = largest[rank];
+                largest[rank] = distance;
+            }
+        }
+        double sum = 0;
+        for (int index = firstIndex + 1; index <= lastIndex; index++) {
+            sum += Math.min(getDistanceBefore(sorted, index), largest[pauseCount]);
+        }
+        return sum / (lastIndex - firstIndex);
     }
 
     /**

@@ -1,6 +1,7 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.writer.deduplication.KeyPositions;
 import java.util.List;
 
 /**
@@ -19,14 +20,29 @@ public record StagingRequest(
         List<StagingInput> inputs,
         StagingLimits limits,
         double extraRequestCount,
-        Runnable onProgress) {
+        Runnable onProgress,
+        KeyPositions keys) {
+    public StagingRequest(
+            Align align,
+            int memberIndex,
+            long epoch,
+            List<StagingInput> inputs,
+            StagingLimits limits,
+            double extraRequestCount,
+            Runnable onProgress) {
+        this(align, memberIndex, epoch, inputs, limits, extraRequestCount, onProgress, KeyPositions.NONE);
+    }
 
     public StagingRequest(Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
         this(align, memberIndex, epoch, inputs, limits, 0, () -> {});
     }
 
     public StagingRequest withInputs(List<StagingInput> newInputs) {
-        return new StagingRequest(align, memberIndex, epoch, newInputs, limits, extraRequestCount, onProgress);
+        return new StagingRequest(align, memberIndex, epoch, newInputs, limits, extraRequestCount, onProgress, keys);
+    }
+
+    public StagingRequest withKeys(KeyPositions newKeys) {
+        return new StagingRequest(align, memberIndex, epoch, inputs, limits, extraRequestCount, onProgress, newKeys);
     }
 
     long getPayloadBytes() {

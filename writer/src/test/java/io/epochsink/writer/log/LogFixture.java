@@ -1,6 +1,7 @@
 package io.epochsink.writer.log;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.JobSpec;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** A recovered log on a given disk, whose payloads are a function of the slice and the offset. */
 public final class LogFixture {
@@ -29,16 +31,28 @@ public final class LogFixture {
         }
     }
 
-    final ManualEventLoop loop = new ManualEventLoop();
+    final ManualEventLoop loop;
     final WriterLog log;
 
     public LogFixture(LogDisk disk, long maxBytes) {
-        this(disk, maxBytes, new LogMemory(32 << 20));
+        this(disk, maxBytes, new ManualEventLoop());
     }
 
-    LogFixture(LogDisk disk, long maxBytes, LogMemory memory) {
-        log = new WriterLog("Writer", disk, maxBytes, memory, loop::getNanoTime, loop);
+    private LogFixture(LogDisk disk, long maxBytes, ManualEventLoop loop) {
+        this(disk, maxBytes, loop, new LogSpiller(256 << 20, loop));
+    }
+
+    LogFixture(LogDisk disk, long maxBytes, ManualEventLoop loop, LogSpiller spiller) {
+        this.loop = loop;
+        log = new WriterLog("Writer", disk, maxBytes, spiller, loop::getNanoTime, loop);
         log.recover();
+    }
+
+    void closeLog() {
+        log.revokeAppenders();
+        CompletableFuture<Void> closed = log.close();
+        loop.runDueTasks();
+        assertThat(closed).isCompleted();
     }
 
     public Rewind rewind(Map<Integer, Long> resumeOffsets) {

@@ -57,7 +57,7 @@ class LogFormatTest {
         fixture.log.sync();
         appendText(appenders.get(0), 200, 201, RecordEncoding.REJECTED, "too large\0prefix");
         appenders.get(0).tryAdvance(300, Long.MAX_VALUE);
-        fixture.log.close();
+        fixture.closeLog();
 
         assertThat(getSegmentPath()).hasBinaryContent(readFixture(3));
     }
@@ -69,7 +69,9 @@ class LogFormatTest {
         Files.write(getSegmentPath(), segment);
         Path other = Files.writeString(directory.resolve("notes.log"), "text");
 
-        Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).rewind(RESUME_OFFSETS);
+        LogFixture fixture = new LogFixture(new FileLogDisk(directory), 1 << 20);
+        Rewind rewind = fixture.rewind(RESUME_OFFSETS);
+        fixture.loop.runDueTasks();
 
         assertThat(rewind.appenders().get(0).getNextOffset()).isZero();
         assertThat(getSegmentPath()).doesNotExist();
@@ -90,7 +92,7 @@ class LogFormatTest {
         for (long offset = 10; offset < 13; offset++) {
             appender.tryAppend(offset, offset + 1, offset + 101, RecordEncoding.JSON, new byte[1], 0, 1);
         }
-        fixture.log.close();
+        fixture.closeLog();
 
         Rewind rewind = new LogFixture(new FileLogDisk(directory), 1 << 20).log.rewind(LogFixture.JOB, assignment);
 

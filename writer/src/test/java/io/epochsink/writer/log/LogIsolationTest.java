@@ -44,7 +44,7 @@ class LogIsolationTest {
         assertThat(fixture.log.getStatistics().bytes()).isZero();
     }
 
-    /** A disk write holds the log's lock. */
+    /** The rewind of a spilled log holds the log's lock during disk reads. */
     @Test
     void coverageAndOffsetsAreReadWithoutTheLockOfTheLog() throws IOException {
         Rewind rewind = fixture.rewind(Map.of(0, 0L));

@@ -13,6 +13,7 @@ public final class MemoryLogDisk implements LogDisk {
     public long capacityBytes = Long.MAX_VALUE;
 
     public int syncCount;
+    Runnable beforeAppend = () -> {};
 
     public long getUsedBytes() {
         return files.values().stream().mapToLong(bytes -> bytes.length).sum();
@@ -31,6 +32,7 @@ public final class MemoryLogDisk implements LogDisk {
 
     @Override
     public void append(String name, byte[] bytes, int start, int length) throws IOException {
+        beforeAppend.run();
         int writtenLength = (int) Math.max(0, Math.min(length, capacityBytes - getUsedBytes()));
         byte[] previous = files.getOrDefault(name, new byte[0]);
         byte[] content = Arrays.copyOf(previous, previous.length + writtenLength);

@@ -42,7 +42,10 @@ class WriterLogPropertyTest {
         RESTART_WITH_DAMAGE,
         COPY_DISK,
         RESTART_WITH_OLD_DISK,
-        FILL_DISK
+        FILL_DISK,
+        FREE_DISK,
+        SPILL_PART,
+        CHECK_AGE
     }
 
     @Property(tries = 1_000)
@@ -64,6 +67,7 @@ class WriterLogPropertyTest {
             model.apply(Operation.APPEND);
             model.apply(Operation.CUT);
         }
+        model.fixture.log.sync();
         for (int index = 0; index < damageCount; index++) {
             model.damageDisk();
         }
@@ -75,12 +79,15 @@ class WriterLogPropertyTest {
     @Property(tries = 5_000)
     void arbitraryFrameBodyGivesValidEntriesOrAnIoException(@ForAll @Size(min = 1, max = 60) byte[] body) {
         SegmentHeader header = SegmentHeader.of(LogIdentity.of(LogFixture.JOB));
-        ByteBuffer frame = ByteBuffer.allocate(FrameBuilder.HEADER_BYTES + body.length)
+        ByteBuffer frame = ByteBuffer.allocate(FrameFormat.HEADER_BYTES + body.length)
                 .putInt(body.length)
-                .putInt(FrameBuilder.computeChecksum(header, body, 0, body.length))
+                .putInt(FrameFormat.computeChecksum(header, body, 0, body.length))
                 .put(body);
-        List<Extent> extents = List.of(new Extent(0, header, 0, frame.capacity(), frame));
-        try (EntryReader reader = new EntryReader(new MemoryLogDisk(), extents)) {
+        MemoryLogDisk disk = new MemoryLogDisk();
+        Segment segment = new Segment(new LogFixture(disk, MAX_BYTES).log, 0, header, frame.capacity());
+        disk.files.put(Segment.getFileName(0), frame.array());
+        List<Extent> extents = List.of(new Extent(segment, 0, frame.capacity()));
+        try (EntryReader reader = new EntryReader(disk, extents)) {
             while (reader.next()) {
                 assertThat(reader.slice).isNotNegative();
                 assertThat(reader.offset).isBetween(reader.startOffset, reader.endOffset - 1);
@@ -139,6 +146,12 @@ class WriterLogPropertyTest {
                 }
                 case COPY_DISK -> oldDisk = disk.copy();
                 case RESTART_WITH_OLD_DISK -> restart(oldDisk.copy());
+                case FREE_DISK -> disk.capacityBytes = Long.MAX_VALUE;
+                case SPILL_PART -> fixture.log.files.writeFrames(random.nextInt(3_000));
+                case CHECK_AGE -> {
+                    fixture.log.spiller.checkLogs();
+                    fixture.loop.runDueTasks();
+                }
                 case FILL_DISK -> disk.capacityBytes = disk.getUsedBytes() + random.nextInt(500);
             }
         }
@@ -163,6 +176,7 @@ class WriterLogPropertyTest {
         }
 
         void damageDisk() {
+            fixture.log.sync();
             if (disk.files.isEmpty()) {
                 return;
             }

@@ -13,8 +13,6 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.staging.RecordEncoding;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -39,6 +37,7 @@ class WriterLogTest {
             appendUntil(first.appenders().get(0), offset);
             cutAll(first);
         }
+        fixture.log.sync();
         assertThat(disk.files).hasSizeGreaterThan(2);
 
         for (long resumeOffset = 0; resumeOffset < endOffset + 10; resumeOffset++) {
@@ -92,6 +91,19 @@ class WriterLogTest {
     }
 
     @Test
+    void rewindBelowASavedOffsetReplacesTheAppenderEvenIfTheLogHasTheRecords() throws IOException {
+        Rewind first = fixture.rewind(Map.of(0, 0L));
+        appendUntil(first.appenders().get(0), 10);
+        fixture.log.markSaved(first.cutter().shortenEpoch(cutAll(first), Map.of(0, 5L)));
+
+        Rewind second = fixture.rewind(Map.of(0, 0L));
+
+        assertThat(second.revoked()).isEqualTo(first.appenders());
+        assertThat(second.appenders().get(0).getNextOffset()).isEqualTo(10);
+        assertThat(second.appenders().get(0).getSavedOffset()).isZero();
+    }
+
+    @Test
     void regainedSliceContinuesAfterWhatAnotherWriterSaved() throws IOException {
         Rewind first = fixture.rewind(Map.of(0, 0L, 1, 0L));
         first.appenders().forEach(appender -> appendUntil(appender, 10));
@@ -108,9 +120,11 @@ class WriterLogTest {
     @Test
     void logOfAnotherJobIsDeleted() {
         appendUntil(fixture.rewind(Map.of(0, 0L)).appenders().get(0), 10);
+        fixture.log.sync();
 
         Rewind rewind =
                 fixture.rewind(LogFixture.JOB.toBuilder().setJobUuid("job-2").build(), Map.of(0, 0L));
+        fixture.loop.runDueTasks();
 
         assertThat(rewind.created().get(0).getNextOffset()).isZero();
         assertThat(disk.files).isEmpty();
@@ -145,23 +159,6 @@ class WriterLogTest {
             fixture.log.markSaved(cutAll(rewind));
         }
         assertThat(gained.getSavedOffset()).isEqualTo(gained.getNextOffset());
-    }
-
-    @Test
-    void fullDiskCausesBackpressureAndLosesNoRecord() throws IOException {
-        disk.capacityBytes = 1_000;
-        LogFixture large = new LogFixture(disk, 1 << 30);
-        Rewind rewind = large.rewind(Map.of(0, 0L));
-        SliceAppender appender = rewind.appenders().get(0);
-
-        for (int epochIndex = 0; epochIndex < 3; epochIndex++) {
-            long startOffset = appender.getNextOffset();
-            appendUntil(appender, Long.MAX_VALUE);
-            assertThat(large.log.getStatistics().bytes()).isBetween(1L << 19, 3L << 20);
-            LogEpoch epoch = cutAll(rewind);
-            assertThat(readRecords(epoch)).isEqualTo(listRecords(0, startOffset, appender.getNextOffset()));
-            large.log.markSaved(epoch);
-        }
     }
 
     @Test
@@ -200,57 +197,6 @@ class WriterLogTest {
     }
 
     @Test
-    void logsOnAFullDiskShareOneMemoryLimit() throws IOException {
-        LogMemory memory = new LogMemory(4 << 20);
-        byte[] payload = new byte[100_000];
-        List<LogFixture> logs = new ArrayList<>();
-        List<Rewind> rewinds = new ArrayList<>();
-        for (int index = 0; index < 100; index++) {
-            MemoryLogDisk fullDisk = new MemoryLogDisk();
-            fullDisk.capacityBytes = 0;
-            logs.add(new LogFixture(fullDisk, 1 << 30, memory));
-            rewinds.add(logs.get(index).rewind(Map.of(0, 0L)));
-        }
-        for (Rewind rewind : rewinds) {
-            SliceAppender appender = rewind.appenders().get(0);
-            for (int attempt = 0; attempt < 30; attempt++) {
-                long offset = appender.getNextOffset();
-                appender.tryAppend(offset, offset + 1, RecordEncoding.JSON, payload, 0, payload.length);
-            }
-        }
-        assertThat(logs.stream()
-                        .mapToLong(each -> each.log.getStatistics().bytes())
-                        .sum())
-                .isBetween(1L << 20, 4L << 20);
-
-        SliceAppender refused = rewinds.get(99).appenders().get(0);
-        CompletableFuture<Void> writable = refused.whenWritable();
-        assertThat(writable).isNotDone();
-        logs.get(0).log.markSaved(cutAll(rewinds.get(0)));
-        logs.get(99).log.markSaved(cutAll(rewinds.get(99)));
-        logs.get(99).loop.runDueTasks();
-        assertThat(writable).isDone();
-        assertThat(refused.tryAppend(0, 1, RecordEncoding.JSON, payload, 0, payload.length))
-                .isEqualTo(AppendStatus.APPENDED);
-    }
-
-    @Test
-    void onlyRecordsThatStayUnsavedForAnIntervalAreSynced() throws IOException {
-        Rewind rewind = fixture.rewind(Map.of(0, 0L));
-        for (int interval = 1; interval <= 3; interval++) {
-            fixture.log.markSaved(cutAll(rewind));
-            appendUntil(rewind.appenders().get(0), interval);
-            fixture.log.syncBacklog();
-        }
-        assertThat(disk.syncCount).isZero();
-
-        fixture.log.syncBacklog();
-        assertThat(disk.syncCount).isOne();
-        assertThat(readRecords(cutAll(new LogFixture(disk, MAX_BYTES).rewind(Map.of(0, 2L)))))
-                .isEqualTo(listRecords(0, 2, 3));
-    }
-
-    @Test
     void recordLargerThanTheLogIsAdmittedAlone() throws IOException {
         Rewind rewind = fixture.rewind(Map.of(0, 0L));
         SliceAppender appender = rewind.appenders().get(0);
@@ -261,6 +207,7 @@ class WriterLogTest {
         assertThat(appendRecord(appender, 1)).isEqualTo(AppendStatus.LOG_FULL);
         CompletableFuture<Void> writable = appender.whenWritable();
         assertThat(writable).isNotDone();
+        fixture.log.sync();
 
         fixture.log.markSaved(cutAll(rewind));
         fixture.loop.runDueTasks();
@@ -290,7 +237,7 @@ class WriterLogTest {
         for (int epoch = 1; epoch <= 200; epoch++) {
             appendUntil(rewind.appenders().get(0), epoch * 100L);
             large.log.markSaved(cutAll(rewind));
-            assertThat(disk.getUsedBytes()).isLessThan(128 << 10);
+            assertThat(large.log.getStatistics().bytes()).isZero();
         }
     }
 

@@ -23,6 +23,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fairness between the slices of a group whose budget is a few files per epoch. */
@@ -85,6 +86,21 @@ class GroupCutterTest {
         appendUntil(1, 2_000);
 
         assertBoundedWait(GroupCutterTest::getUniquePartition);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1, 16", "4, 1, 8", "60, 1, 4", "60, 12, 12", "60, 1000, 16"})
+    void slowEpochLowersTheNextLimitUnlessItsFilesAreSmall(int stagingSeconds, int fileCount, int expectedMebibytes) {
+        addMember(List.of(0));
+        appendUntil(0, 2_500_000);
+        GroupCutter cutter = createCutter();
+        List<LogEpoch> first = cutter.cutEpoch(fileCount, false);
+        cutter.recordReportedEpoch(first, first, fileCount, false);
+
+        cutter.recordStagingTime(Duration.ofSeconds(stagingSeconds), fileCount);
+
+        assertThat(cutter.cutEpoch(fileCount, false).get(0).getPayloadBytes() >> 20)
+                .isEqualTo(expectedMebibytes);
     }
 
     private GroupCutter createCutter() {

@@ -57,6 +57,10 @@ final class ColumnChunkWriter {
         }
     }
 
+    void setBuffers(PageCompressor.Buffers buffers) {
+        compressor.setBuffers(buffers);
+    }
+
     long getOpenPageBytes() {
         return page.getSizeBytes();
     }
@@ -107,7 +111,7 @@ final class ColumnChunkWriter {
 
     private ValueStatistics addStatistics(ColumnVector rows) {
         ValueStatistics statistics = new ValueStatistics(settings.leaf());
-        statistics.addPage(rows.definitionLevels.getSize(), rows.values.getArray(), rows.values.getSize());
+        statistics.addPage(rows);
         if (PageStatistics.needsFieldMetrics(settings.leaf())) {
             fileStatistics.addStatistics(statistics);
         }

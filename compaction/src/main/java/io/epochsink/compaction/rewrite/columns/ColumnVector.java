@@ -1,24 +1,19 @@
 package io.epochsink.compaction.rewrite.columns;
 
+import io.epochsink.parquet.ColumnEntries;
 import io.epochsink.storage.ByteSink;
+import io.epochsink.storage.LittleEndian;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.parquet.io.ParquetDecodingException;
 
-/**
- * The levels and plain-encoded values of one column for consecutive rows. It has one definition level per entry even if the
- * column is required, and one byte per boolean.
- */
-final class ColumnVector {
+/** The entries of one column for consecutive rows, with an index of the rows. */
+final class ColumnVector extends ColumnEntries {
     /** An emptied buffer is kept only up to this multiple of its last size, so that memory follows the data between columns. */
     private static final int MAX_RETAINED_CAPACITY_RATIO = 3;
 
-    final int valueWidth;
-    final byte maxDefinitionLevel;
-    final boolean isRepeated;
-
-    ByteSink repetitionLevels = new ByteSink(0);
-    ByteSink definitionLevels = new ByteSink(0);
-    ByteSink values = new ByteSink(0);
+    /** A value up to this size is copied as two words, which is faster than a copy of its exact length. */
+    private static final int SHORT_VALUE_BYTES = 2 * Long.BYTES;
 
     /** The offset in {@link #values} at which each row starts, and then the end of the last. */
     private int[] valueOffsets = new int[1];
@@ -27,21 +22,21 @@ final class ColumnVector {
 
     private int rowCount;
 
-    ColumnVector(ParquetColumn column) {
-        this(
-                column.getValueWidth(),
-                column.descriptor().getMaxDefinitionLevel(),
-                column.descriptor().getMaxRepetitionLevel() > 0);
+    /** Creates a required column of byte strings. */
+    ColumnVector() {
+        this(new Shape(0, false, 0, 0));
     }
 
-    ColumnVector(int valueWidth, int maxDefinitionLevel, boolean isRepeated) {
-        this.valueWidth = valueWidth;
-        this.maxDefinitionLevel = (byte) maxDefinitionLevel;
-        this.isRepeated = isRepeated;
+    ColumnVector(ParquetColumn column) {
+        this(column.getShape());
+    }
+
+    ColumnVector(Shape shape) {
+        super(shape);
     }
 
     ColumnVector createEmptyCopy() {
-        return new ColumnVector(valueWidth, maxDefinitionLevel, isRepeated);
+        return new ColumnVector(shape);
     }
 
     int getRowCount() {
@@ -56,16 +51,6 @@ final class ColumnVector {
         return isRepeated ? entryOffsets[row] : row;
     }
 
-    /** Returns the offset of the content of the value at {@code offset}, after any length prefix. */
-    int getContentOffset(int offset) {
-        return valueWidth == 0 ? offset + Integer.BYTES : offset;
-    }
-
-    /** Returns the offset after the value at {@code offset}. */
-    int getValueEnd(int offset) {
-        return offset + (valueWidth == 0 ? Integer.BYTES + values.getInt(offset) : valueWidth);
-    }
-
     /** Returns the memory that the rows from {@code firstRow} up to {@code endRow} take. */
     long getSizeBytes(int firstRow, int endRow) {
         long indexBytes =
@@ -77,14 +62,52 @@ final class ColumnVector {
         return getSizeBytes(0, rowCount);
     }
 
-    /** Returns the number of entries that have a value. */
-    int countValues() {
-        byte[] levels = definitionLevels.getArray();
-        int valueCount = 0;
-        for (int entry = definitionLevels.getSize() - 1; entry >= 0; entry--) {
-            valueCount += levels[entry] == maxDefinitionLevel ? 1 : 0;
+    /** Adds the memory that each row takes to its element of {@code sizes}. */
+    void addRowSizes(int[] sizes) {
+        int[] offsets = valueOffsets;
+        for (int row = 0; row < rowCount; row++) {
+            sizes[row] +=
+                    isRepeated ? (int) getSizeBytes(row, row + 1) : Integer.BYTES + 1 + offsets[row + 1] - offsets[row];
         }
-        return valueCount;
+    }
+
+    /** Exchanges the rows with those of an equal column. */
+    void swapRows(ColumnVector other) {
+        swapBuffers(other);
+        int[] ownValueOffsets = valueOffsets;
+        int[] ownEntryOffsets = entryOffsets;
+        int ownRowCount = rowCount;
+        valueOffsets = other.valueOffsets;
+        entryOffsets = other.entryOffsets;
+        rowCount = other.rowCount;
+        other.valueOffsets = ownValueOffsets;
+        other.entryOffsets = ownEntryOffsets;
+        other.rowCount = ownRowCount;
+    }
+
+    /** Returns by how much, at most, {@link #writeRows} exceeds {@link #getSizeBytes}: it has three lengths, and no offsets. */
+    static long getMaxWrittenExcessBytes(int rowCount) {
+        return Integer.BYTES * (3L - rowCount);
+    }
+
+    /** Appends the rows to {@code block}, for {@link #readRows}. */
+    void writeRows(ByteSink block) {
+        for (ByteSink buffer : List.of(repetitionLevels, definitionLevels, values)) {
+            block.writeInt(buffer.getSize());
+            block.write(buffer.getArray(), 0, buffer.getSize());
+        }
+    }
+
+    /** Appends the rows at {@code start} of {@code block}, and returns the offset after them. */
+    int readRows(byte[] block, int start) {
+        int offset = start;
+        for (ByteSink buffer : List.of(repetitionLevels, definitionLevels, values)) {
+            int length = LittleEndian.getInt(block, offset);
+            buffer.write(block, offset + Integer.BYTES, length);
+            offset += Integer.BYTES + length;
+        }
+        indexRows();
+        return offset;
     }
 
     void clearRows() {
@@ -100,34 +123,61 @@ final class ColumnVector {
      * @throws ParquetDecodingException if the levels do not match the values
      */
     void indexRows() {
-        int firstEntry = getEntryOffset(rowCount);
-        int entryCount = definitionLevels.getSize();
+        int offset = isRepeated ? indexRepeatedRows() : indexFlatRows();
+        if (offset != values.getSize()) {
+            throw new ParquetDecodingException(
+                    "a page has %d bytes of values, expected %d by its levels".formatted(values.getSize(), offset));
+        }
+    }
+
+    /** Returns the offset after the last value. */
+    private int indexFlatRows() {
+        int firstRow = rowCount;
+        int endRow = getEntryCount();
+        reserveRows(endRow - firstRow);
+        byte[] levels = definitionLevels.getArray();
+        byte[] bytes = values.getArray();
+        byte presentLevel = maxDefinitionLevel;
+        int width = valueWidth;
+        int[] offsets = valueOffsets;
+        int offset = offsets[firstRow];
+        if (width == 0) {
+            for (int row = firstRow; row < endRow; row++) {
+                if (levels[row] == presentLevel) {
+                    offset += Integer.BYTES + LittleEndian.getInt(bytes, offset);
+                }
+                offsets[row + 1] = offset;
+            }
+        } else {
+            for (int row = firstRow; row < endRow; row++) {
+                offset += levels[row] == presentLevel ? width : 0;
+                offsets[row + 1] = offset;
+            }
+        }
+        rowCount = endRow;
+        return offset;
+    }
+
+    private int indexRepeatedRows() {
+        int firstEntry = entryOffsets[rowCount];
+        int entryCount = getEntryCount();
         byte[] definitions = definitionLevels.getArray();
         byte[] repetitions = repetitionLevels.getArray();
-        if (isRepeated && firstEntry < entryCount && repetitions[firstEntry] != 0) {
+        if (firstEntry < entryCount && repetitions[firstEntry] != 0) {
             throw new ParquetDecodingException("a page starts inside a row");
         }
-        reserveRows(isRepeated ? 0 : entryCount - firstEntry);
         int offset = valueOffsets[rowCount];
         for (int entry = firstEntry; entry < entryCount; entry++) {
             if (definitions[entry] == maxDefinitionLevel) {
                 offset = getValueEnd(offset);
             }
-            if (!isRepeated) {
-                valueOffsets[entry + 1] = offset;
-            } else if (entry + 1 == entryCount || repetitions[entry + 1] == 0) {
+            if (entry + 1 == entryCount || repetitions[entry + 1] == 0) {
                 reserveRows(1);
                 valueOffsets[++rowCount] = offset;
                 entryOffsets[rowCount] = entry + 1;
             }
         }
-        if (!isRepeated) {
-            rowCount = entryCount;
-        }
-        if (offset != values.getSize()) {
-            throw new ParquetDecodingException(
-                    "a page has %d bytes of values, expected %d by its levels".formatted(values.getSize(), offset));
-        }
+        return offset;
     }
 
     /** Appends rows in which the column's outermost field is null. */
@@ -153,18 +203,64 @@ final class ColumnVector {
         rowCount += count;
     }
 
-    /** The first pass has no dependency between its random reads, so that their cache misses overlap. */
     void appendSelection(ColumnVector[] sources, RowSelection selection) {
         int count = selection.getCount();
-        int[] sourceIndexes = selection.sourceIndexes;
-        int[] rows = selection.rows;
         if (isRepeated) {
             for (int index = 0; index < count; index++) {
-                appendRange(sources[sourceIndexes[index]], rows[index], rows[index] + 1);
+                int row = selection.rows[index];
+                appendRange(sources[selection.sourceIndexes[index]], row, row + 1);
             }
             return;
         }
         reserveRows(count);
+        byte[][] sourceValues = new byte[sources.length][];
+        boolean hasOnlyWords = valueWidth == Long.BYTES || valueWidth == Integer.BYTES;
+        for (int index = 0; index < sources.length; index++) {
+            sourceValues[index] = sources[index].values.getArray();
+            hasOnlyWords &= sources[index].values.getSize() == (long) sources[index].rowCount * valueWidth;
+        }
+        if (hasOnlyWords) {
+            gatherWords(sourceValues, selection);
+        } else {
+            gatherLevels(sources, selection);
+            gatherValues(sourceValues, selection);
+        }
+        rowCount += count;
+    }
+
+    /** The sources have no null, so a value's offset follows from its row. */
+    private void gatherWords(byte[][] sourceValues, RowSelection selection) {
+        int count = selection.getCount();
+        int[] sourceIndexes = selection.sourceIndexes;
+        int[] rows = selection.rows;
+        int width = valueWidth;
+        definitionLevels.writeRepeated(maxDefinitionLevel, count);
+        int start = values.allocate(count * width);
+        byte[] target = values.getArray();
+        if (width == Long.BYTES) {
+            for (int index = 0; index < count; index++) {
+                long word = LittleEndian.getLong(sourceValues[sourceIndexes[index]], rows[index] * Long.BYTES);
+                LittleEndian.setLong(target, start + index * Long.BYTES, word);
+            }
+        } else {
+            for (int index = 0; index < count; index++) {
+                int word = LittleEndian.getInt(sourceValues[sourceIndexes[index]], rows[index] * Integer.BYTES);
+                LittleEndian.setInt(target, start + index * Integer.BYTES, word);
+            }
+        }
+        int[] offsets = valueOffsets;
+        int firstRow = rowCount;
+        for (int index = 1; index <= count; index++) {
+            offsets[firstRow + index] = start + index * width;
+        }
+    }
+
+    /** Also sets the offsets of the values, here and in their sources. No random read depends on another, so their cache misses overlap. */
+    private void gatherLevels(ColumnVector[] sources, RowSelection selection) {
+        int count = selection.getCount();
+        int[] sourceIndexes = selection.sourceIndexes;
+        int[] rows = selection.rows;
+        int[] sourceOffsets = selection.valueOffsets;
         int firstRow = definitionLevels.allocate(count);
         byte[] levels = definitionLevels.getArray();
         int[] offsets = valueOffsets;
@@ -172,33 +268,35 @@ final class ColumnVector {
         for (int index = 0; index < count; index++) {
             ColumnVector source = sources[sourceIndexes[index]];
             int row = rows[index];
-            int length = source.valueOffsets[row + 1] - source.valueOffsets[row];
-            levels[firstRow + index] =
-                    length > 0 ? maxDefinitionLevel : source.definitionLevels.getArray()[row];
-            end += length;
+            int start = source.valueOffsets[row];
+            sourceOffsets[index] = start;
+            end += source.valueOffsets[row + 1] - start;
             offsets[firstRow + index + 1] = end;
+            levels[firstRow + index] = source.definitionLevels.getArray()[row];
         }
-        for (int index = 0; index < count; index++) {
-            ColumnVector source = sources[sourceIndexes[index]];
-            int start = source.valueOffsets[rows[index]];
-            int length = offsets[firstRow + index + 1] - offsets[firstRow + index];
-            if (length == Long.BYTES) {
-                values.writeLong(source.values.getLong(start));
-            } else if (length == Integer.BYTES) {
-                values.writeInt(source.values.getInt(start));
-            } else if (length > 0) {
-                values.write(source.values.getArray(), start, length);
-            }
-        }
-        rowCount += count;
     }
 
-    /** {@code selection} has each row once. The buffers are kept, because they are long-lived and the copy is not. */
-    void permuteRows(RowSelection selection) {
-        ColumnVector copy = createEmptyCopy();
-        copy.appendRange(this, 0, rowCount);
-        clearRows();
-        appendSelection(new ColumnVector[] {copy}, selection);
+    private void gatherValues(byte[][] sourceValues, RowSelection selection) {
+        int count = selection.getCount();
+        int[] sourceIndexes = selection.sourceIndexes;
+        int[] sourceOffsets = selection.valueOffsets;
+        int[] offsets = valueOffsets;
+        int firstRow = rowCount;
+        values.allocate(offsets[firstRow + count] - offsets[firstRow] + SHORT_VALUE_BYTES);
+        values.truncate(offsets[firstRow + count]);
+        byte[] target = values.getArray();
+        for (int index = 0; index < count; index++) {
+            byte[] source = sourceValues[sourceIndexes[index]];
+            int start = sourceOffsets[index];
+            int offset = offsets[firstRow + index];
+            int length = offsets[firstRow + index + 1] - offset;
+            if (length <= SHORT_VALUE_BYTES && start <= source.length - SHORT_VALUE_BYTES) {
+                LittleEndian.setLong(target, offset, LittleEndian.getLong(source, start));
+                LittleEndian.setLong(target, offset + Long.BYTES, LittleEndian.getLong(source, start + Long.BYTES));
+            } else {
+                System.arraycopy(source, start, target, offset, length);
+            }
+        }
     }
 
     private void appendOffsets(int[] source, int firstRow, int count, int[] target) {

@@ -1,9 +1,13 @@
 package io.epochsink.compaction.rewrite.columns;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -15,10 +19,12 @@ import org.apache.parquet.hadoop.ParquetFileWriter;
 
 /** Writes one final file. It decides where row groups end; parquet-java writes the indexes, the Bloom filters and the footer. */
 final class FinalFileWriter implements AutoCloseable {
-    /** Sizes are checked after each step. */
+    /** Sizes are checked after each step, which takes up to this many bytes for each thread. */
     private static final long MAX_STEP_BYTES = 1 << 20;
 
-    private static final int MIN_STEPS_PER_ROW_GROUP = 16;
+    /** The steps that nearly fill a row group take this fraction of its size. */
+    private static final int LAST_STEP_DIVISOR = 16;
+
     /** A row group whose estimated size was its limit ends if its real size is at least this share of that. */
     private static final double MIN_ROW_GROUP_FILL = 0.875;
 
@@ -27,22 +33,37 @@ final class FinalFileWriter implements AutoCloseable {
     private final long maxFileBytes;
     private final ParquetFileWriter file;
     private final List<ColumnChunkWriter> columns;
+    private final ParallelLoop loop;
+    private final List<PageCompressor.Buffers> buffersByThread;
+    /** The indexes of the columns, the largest first, so that the threads finish a step together. */
+    private final List<Integer> columnOrder;
+
     private long rowGroupRowCount;
     private int rowGroupCount;
+
+    private interface ColumnStep {
+        void runStep(ColumnChunkWriter column, int columnIndex) throws IOException;
+    }
 
     /** Writes one chunk of each column. */
     interface ChunkSource {
         void writeChunks(ParquetFileWriter file) throws IOException;
     }
 
-    FinalFileWriter(OutputFormat format, UploadOutputFile upload, long maxFileBytes) throws IOException {
+    FinalFileWriter(OutputFormat format, UploadOutputFile upload, long maxFileBytes, ParallelLoop loop)
+            throws IOException {
+        this.loop = loop;
         this.format = format;
         this.upload = upload;
         this.maxFileBytes = maxFileBytes;
-        PageCompressor.Buffers buffers = new PageCompressor.Buffers();
-        columns = format.getColumnSettings().stream()
-                .map(settings -> new ColumnChunkWriter(settings, new PageCompressor(format.getProperties(), buffers)))
+        buffersByThread = Stream.generate(PageCompressor.Buffers::new)
+                .limit(loop.threadCount())
                 .toList();
+        columns = format.getColumnSettings().stream()
+                .map(settings -> new ColumnChunkWriter(
+                        settings, new PageCompressor(format.getProperties(), buffersByThread.get(0))))
+                .toList();
+        columnOrder = new ArrayList<>(IntStream.range(0, columns.size()).boxed().toList());
         file = new ParquetFileWriter(
                 upload,
                 format.getFileSchema(),
@@ -58,16 +79,16 @@ final class FinalFileWriter implements AutoCloseable {
     /** Writes at least one row of {@code batch} from {@code firstRow} on, and returns the index after the last. */
     int writeRows(RowBatch batch, int firstRow) throws IOException {
         long limitBytes = Math.min(format.getRowGroupBytes(), maxFileBytes - file.getPos());
-        int endRow = batch.findEndRow(firstRow, Math.min(MAX_STEP_BYTES, limitBytes / MIN_STEPS_PER_ROW_GROUP));
-        for (int index = 0; index < columns.size(); index++) {
-            columns.get(index).appendRows(batch.columns().get(index), firstRow, endRow);
-        }
+        long freeBytes = limitBytes - sumColumns(ColumnChunkWriter::estimateChunkBytes);
+        long stepBytes = Math.max(freeBytes / 2, limitBytes / LAST_STEP_DIVISOR);
+        int endRow = batch.findEndRow(firstRow, Math.min(MAX_STEP_BYTES * loop.threadCount(), stepBytes));
+        columnOrder.sort(
+                Comparator.comparingLong(index -> -batch.columns().get(index).getSizeBytes()));
+        forEachColumn((column, index) -> column.appendRows(batch.columns().get(index), firstRow, endRow));
         rowGroupRowCount += endRow - firstRow;
         if (sumColumns(ColumnChunkWriter::getOpenPageBytes) >= OutputFormat.MAX_OPEN_PAGE_BYTES
                 || sumColumns(ColumnChunkWriter::estimateChunkBytes) >= limitBytes) {
-            for (ColumnChunkWriter column : columns) {
-                column.flushPage();
-            }
+            forEachColumn((column, index) -> column.flushPage());
             if (sumColumns(ColumnChunkWriter::estimateChunkBytes) >= limitBytes * MIN_ROW_GROUP_FILL) {
                 finishRowGroup();
             }
@@ -135,6 +156,13 @@ final class FinalFileWriter implements AutoCloseable {
         chunks.writeChunks(file);
         file.endBlock();
         rowGroupCount++;
+    }
+
+    private void forEachColumn(ColumnStep step) throws IOException {
+        loop.forEachItem(columnOrder, (index, threadIndex) -> {
+            columns.get(index).setBuffers(buffersByThread.get(threadIndex));
+            step.runStep(columns.get(index), index);
+        });
     }
 
     private long sumColumns(ToLongFunction<ColumnChunkWriter> function) {

@@ -6,6 +6,7 @@ import io.epochsink.table.rows.StoredParquetFile;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,7 @@ final class InputRowGroups implements AutoCloseable {
 
     /** Calls on {@code threads} wait for those on {@code readThreads}. */
     InputRowGroups(
-            ObjectStorage storage,
-            List<ColumnRewriter.Input> inputs,
-            ExecutorService threads,
-            ExecutorService readThreads) {
+            ObjectStorage storage, List<ColumnRewriter.Input> inputs, ExecutorService threads, Executor readThreads) {
         this.inputs = inputs.iterator();
         files = new Prefetcher<>(
                 inputs,
@@ -61,7 +59,7 @@ final class InputRowGroups implements AutoCloseable {
             if (isClosed || !inputs.hasNext()) {
                 return Optional.empty();
             }
-            currentFile = new InputFile(files.takeNext(), inputs.next().deletedPositions());
+            currentFile = new InputFile(files.takeNext(), inputs.next());
             nextIndex = 0;
         }
         return Optional.of(currentFile.readRowGroup(nextIndex++));

@@ -2,6 +2,7 @@ package io.epochsink.compaction.rewrite.columns;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.epochsink.storage.LittleEndian;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -16,6 +17,9 @@ final class KeySorter {
     private static final int INDEX_BITS = 24;
     private static final int DIGIT_BYTES = (Long.SIZE - INDEX_BITS) / Byte.SIZE;
     private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
+
+    private static final int MIN_RADIX_SORT_COUNT = 128;
+    private static final int RADIX = 1 << Byte.SIZE;
 
     /** The keys from {@code start} up to {@code end} have the same first {@code prefixBytes} bytes. */
     private record Range(int start, int end, int prefixBytes) {}
@@ -38,9 +42,13 @@ final class KeySorter {
     private static void sortRange(ColumnVector keys, long[] entries, Range range, Deque<Range> ties) {
         for (int index = range.start(); index < range.end(); index++) {
             int row = getRow(entries[index]);
-            entries[index] = (readDigit(keys, row, range.prefixBytes()) << INDEX_BITS | row) ^ Long.MIN_VALUE;
+            entries[index] = (readDigit(keys, row, range.prefixBytes()) | row) ^ Long.MIN_VALUE;
         }
-        Arrays.sort(entries, range.start(), range.end());
+        if (range.end() - range.start() < MIN_RADIX_SORT_COUNT) {
+            Arrays.sort(entries, range.start(), range.end());
+        } else {
+            sortByDigit(entries, range.start(), range.end());
+        }
         int prefixBytes = range.prefixBytes() + DIGIT_BYTES;
         int start = range.start();
         for (int end = start + 1; end <= range.end(); end++) {
@@ -53,15 +61,43 @@ final class KeySorter {
         }
     }
 
-    private static long readDigit(ColumnVector keys, int row, int prefixBytes) {
-        byte[] bytes = keys.values.getArray();
-        int start = keys.getContentOffset(keys.getValueOffset(row)) + prefixBytes;
-        int end = keys.getValueOffset(row + 1);
-        long digit = 0;
-        for (int offset = start; offset < start + DIGIT_BYTES; offset++) {
-            digit = digit << Byte.SIZE | (offset < end ? bytes[offset] & 0xFF : 0);
+    /** A stable radix sort, which skips the bytes that all entries share. Entries with equal digits are already in the order of their rows. */
+    private static void sortByDigit(long[] entries, int start, int end) {
+        long differentBits = 0;
+        for (int index = start; index < end; index++) {
+            differentBits |= entries[index] ^ entries[start];
         }
-        return digit;
+        for (int shift = INDEX_BITS; shift < Long.SIZE; shift += Byte.SIZE) {
+            if ((differentBits >>> shift & (RADIX - 1)) != 0) {
+                sortByByte(entries, start, end, shift);
+            }
+        }
+    }
+
+    private static void sortByByte(long[] entries, int start, int end, int shift) {
+        long[] source = Arrays.copyOfRange(entries, start, end);
+        int[] nextIndexes = new int[RADIX + 1];
+        nextIndexes[0] = start;
+        for (long entry : source) {
+            nextIndexes[getByte(entry, shift) + 1]++;
+        }
+        for (int value = 1; value < RADIX; value++) {
+            nextIndexes[value] += nextIndexes[value - 1];
+        }
+        for (long entry : source) {
+            entries[nextIndexes[getByte(entry, shift)]++] = entry;
+        }
+    }
+
+    private static int getByte(long entry, int shift) {
+        return (int) ((entry ^ Long.MIN_VALUE) >>> shift) & (RADIX - 1);
+    }
+
+    /** Returns the digit in the bits above those of a row index. */
+    private static long readDigit(ColumnVector keys, int row, int prefixBytes) {
+        int start = keys.getContentOffset(keys.getValueOffset(row)) + prefixBytes;
+        return LittleEndian.getPaddedBigEndianLong(keys.values.getArray(), start, keys.getValueOffset(row + 1))
+                & ~(long) INDEX_MASK;
     }
 
     private static int getRow(long entry) {

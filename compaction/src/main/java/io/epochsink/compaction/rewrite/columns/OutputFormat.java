@@ -52,7 +52,7 @@ public final class OutputFormat {
                 ? SortOrder.unsorted()
                 : order;
         fileSchema = ParquetSchemaUtil.convert(schema, "table");
-        columns = ParquetColumn.listColumns(fileSchema);
+        columns = InitialDefaults.addDefaults(ParquetColumn.listColumns(fileSchema), schema);
         leafColumns = new ParquetLayout(schema, tableProperties).getColumns();
         rowGroupBytes = Math.min(
                 MAX_ROW_GROUP_BYTES,

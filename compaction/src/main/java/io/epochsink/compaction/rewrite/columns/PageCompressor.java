@@ -19,12 +19,12 @@ final class PageCompressor implements BytesInputCompressor {
     private static final PageCodec FAST_ZSTD = createZstdCodec(1);
     private static final int PAGES_PER_COMPARISON = 32;
 
-    private final Buffers buffers;
     private final boolean selectsLevel;
+    private Buffers buffers;
     private PageCodec codec;
     private long pageCount;
 
-    /** Scratch space that the columns of one file share. */
+    /** Scratch space that the columns of one thread share. */
     record Buffers(ByteSink page, ByteSink result, ByteSink otherResult) {
         Buffers() {
             this(new ByteSink(0), new ByteSink(0), new ByteSink(0));
@@ -42,12 +42,16 @@ final class PageCompressor implements BytesInputCompressor {
         return PageCodec.parseProperties(Map.of(TableProperties.PARQUET_COMPRESSION_LEVEL, Integer.toString(level)));
     }
 
+    void setBuffers(Buffers buffers) {
+        this.buffers = buffers;
+    }
+
     /** Makes the next page a comparison. Call it when the kind of the pages' content changes. */
     void resetLevel() {
         pageCount = 0;
     }
 
-    /** The result is valid until the next call for any column of the file. */
+    /** The result is valid until the next call with the same buffers. */
     @Override
     public BytesInput compress(BytesInput page) throws IOException {
         buffers.page().truncate(0);

@@ -1,6 +1,6 @@
 package io.epochsink.compaction.rewrite.columns;
 
-import io.epochsink.parquet.LevelCodec;
+import io.epochsink.parquet.ColumnEntries;
 import io.epochsink.storage.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -8,7 +8,6 @@ import java.nio.ByteOrder;
 import java.util.Objects;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
-import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.ValuesType;
 import org.apache.parquet.column.page.DataPage;
@@ -20,7 +19,6 @@ import org.apache.parquet.column.values.ValuesReader;
 import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridDecoder;
 import org.apache.parquet.io.ParquetDecodingException;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.PrimitiveType;
 
 /** Decodes the pages of one column chunk, of either version and any encoding. */
 final class PageDecoder {
@@ -40,7 +38,7 @@ final class PageDecoder {
         this.memory = memory;
         this.column = column;
         this.pages = pages;
-        dictionary = new ColumnVector(column.getValueWidth(), 0, false);
+        dictionary = new ColumnVector(new ColumnEntries.Shape(column.getValueWidth(), false, 0, 0));
         DictionaryPage page = pages.readDictionaryPage();
         if (page != null) {
             memory.reserveBytes(page.getBytes().size());
@@ -90,21 +88,13 @@ final class PageDecoder {
         memory.reserveBytes(content.size());
         memory.reserveBytes(entryCount * (target.isRepeated ? REPEATED_ENTRY_BYTES : FLAT_ENTRY_BYTES));
         ByteBuffer source = toBuffer(content);
-        ColumnDescriptor descriptor = column.descriptor();
         target.clearRows();
-        if (target.isRepeated) {
-            LevelCodec.decodeLevels(source, entryCount, descriptor.getMaxRepetitionLevel(), target.repetitionLevels);
-        }
-        if (descriptor.getMaxDefinitionLevel() > 0) {
-            LevelCodec.decodeLevels(source, entryCount, descriptor.getMaxDefinitionLevel(), target.definitionLevels);
+        target.decodeLevels(source, entryCount);
+        if (encoding == Encoding.PLAIN) {
+            memory.reserveBytes(target.shape.isBoolean() ? entryCount : 0);
+            target.decodePlainValues(source, entryCount);
         } else {
-            target.definitionLevels.writeRepeated(0, entryCount);
-        }
-        if (encoding == Encoding.PLAIN && column.getTypeName() != PrimitiveType.PrimitiveTypeName.BOOLEAN) {
-            int offset = source.arrayOffset() + source.position();
-            target.values.write(source.array(), offset, source.remaining());
-        } else {
-            decodeValues(source, target.countValues(), encoding, target.values);
+            decodeValues(source, target.countValues(0), encoding, target.values);
         }
         target.indexRows();
     }
@@ -116,9 +106,7 @@ final class PageDecoder {
         }
         ValueReaderBuffers.reserveBuffers(encoding, source, valueCount, memory);
         memory.reserveBytes((long) valueCount * dictionary.valueWidth);
-        if (encoding == Encoding.PLAIN) {
-            LevelCodec.unpackBits(source, valueCount, 1, target);
-        } else if (encoding.usesDictionary()) {
+        if (encoding.usesDictionary()) {
             int bitWidth = source.get();
             var ids = new RunLengthBitPackingHybridDecoder(bitWidth, ByteBufferInputStream.wrap(source));
             for (int index = 0; index < valueCount; index++) {

@@ -13,7 +13,6 @@ import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.column.values.ValuesWriter;
 import org.apache.parquet.column.values.factory.DefaultV2ValuesWriterFactory;
 import org.apache.parquet.io.api.Binary;
-import org.apache.parquet.schema.PrimitiveType;
 
 /** Encodes the levels and values of a column's pages, with the encodings that parquet-java uses for the table's page version. */
 final class PageEncoder {
@@ -62,9 +61,9 @@ final class PageEncoder {
             return new Values(writer.getBytes(), writer.getEncoding());
         }
         ByteSink values = page.values;
-        if (column.getTypeName() == PrimitiveType.PrimitiveTypeName.BOOLEAN) {
+        if (page.shape.isBoolean()) {
             values = new ByteSink(page.values.getSize() / Byte.SIZE + 1);
-            LevelCodec.packBits(page.values.getArray(), 0, page.values.getSize(), 1, values);
+            page.encodePlainValues(values);
         }
         return new Values(BytesInput.from(values.getArray(), 0, values.getSize()), Encoding.PLAIN);
     }
@@ -72,26 +71,24 @@ final class PageEncoder {
     void writePage(ColumnVector page, Values values, Statistics<?> statistics, int valueCount, PageWriter target)
             throws IOException {
         int entryCount = page.definitionLevels.getSize();
-        BytesInput repetitions =
-                encodeLevels(page.repetitionLevels, column.descriptor().getMaxRepetitionLevel());
-        BytesInput definitions =
-                encodeLevels(page.definitionLevels, column.descriptor().getMaxDefinitionLevel());
         SizeStatistics sizes = PageStatistics.computeSizes(column, page, valueCount);
         if (isVersion2) {
             target.writePageV2(
                     page.getRowCount(),
                     entryCount - valueCount,
                     entryCount,
-                    repetitions,
-                    definitions,
+                    encodeVersion2Levels(page.repetitionLevels, page.shape.maxRepetitionLevel()),
+                    encodeVersion2Levels(page.definitionLevels, page.shape.maxDefinitionLevel()),
                     values.encoding(),
                     values.bytes(),
                     statistics,
                     sizes,
                     null);
         } else {
+            ByteSink levels = new ByteSink(16);
+            page.encodeLevels(levels);
             target.writePage(
-                    BytesInput.concat(repetitions, definitions, values.bytes()),
+                    BytesInput.concat(BytesInput.from(levels.getArray(), 0, levels.getSize()), values.bytes()),
                     entryCount,
                     page.getRowCount(),
                     statistics,
@@ -103,14 +100,14 @@ final class PageEncoder {
         }
     }
 
-    private BytesInput encodeLevels(ByteSink levels, int maxLevel) {
+    /** They have no length prefix. */
+    private static BytesInput encodeVersion2Levels(ByteSink levels, int maxLevel) {
         if (maxLevel == 0) {
             return BytesInput.empty();
         }
         ByteSink encoded = new ByteSink(16);
         LevelCodec.encodeLevels(levels.getArray(), levels.getSize(), maxLevel, encoded);
-        int lengthPrefixBytes = isVersion2 ? Integer.BYTES : 0;
-        return BytesInput.from(encoded.getArray(), lengthPrefixBytes, encoded.getSize() - lengthPrefixBytes);
+        return BytesInput.from(encoded.getArray(), Integer.BYTES, encoded.getSize() - Integer.BYTES);
     }
 
     private void writeValue(ColumnVector page, int offset, ValuesWriter writer) {

@@ -1,5 +1,7 @@
 package io.epochsink.compaction.rewrite.columns;
 
+import com.google.protobuf.ByteString;
+import io.epochsink.parquet.ColumnEntries;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -11,8 +13,13 @@ import org.apache.parquet.schema.Type;
  * A column of a Parquet schema.
  *
  * @param path the groups that contain the column, without the root, and then its primitive type
+ * @param initialDefault the value of the rows of a file that lacks the field, as a {@link ColumnVector} holds it; empty for null
  */
-record ParquetColumn(List<Type> path, ColumnDescriptor descriptor) {
+record ParquetColumn(List<Type> path, ColumnDescriptor descriptor, ByteString initialDefault) {
+    ParquetColumn(List<Type> path, ColumnDescriptor descriptor) {
+        this(path, descriptor, ByteString.EMPTY);
+    }
+
     /** Returns the columns in the order of their chunks. */
     static List<ParquetColumn> listColumns(MessageType schema) {
         List<ParquetColumn> columns = new ArrayList<>();
@@ -50,6 +57,14 @@ record ParquetColumn(List<Type> path, ColumnDescriptor descriptor) {
             case BINARY -> 0;
             case INT96 -> throw new IllegalArgumentException("Column " + descriptor + " has an unsupported type");
         };
+    }
+
+    ColumnEntries.Shape getShape() {
+        return new ColumnEntries.Shape(
+                getValueWidth(),
+                getTypeName() == PrimitiveType.PrimitiveTypeName.BOOLEAN,
+                descriptor.getMaxDefinitionLevel(),
+                descriptor.getMaxRepetitionLevel());
     }
 
     /** Returns a schema with this column alone. */

@@ -3,6 +3,7 @@ package io.epochsink.compaction.rewrite.columns;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
 
 /** The same rows in each of several columns. */
 record RowBatch(List<ColumnVector> columns) {
@@ -38,6 +39,30 @@ record RowBatch(List<ColumnVector> columns) {
         return new RowBatch(columns.stream().map(ColumnVector::createEmptyCopy).toList());
     }
 
+    /** Returns an empty batch with a further column at the end, for the rows' sort keys. */
+    RowBatch createCopyWithKeys() {
+        return new RowBatch(Stream.concat(createEmptyCopy().columns.stream(), Stream.of(new ColumnVector()))
+                .toList());
+    }
+
+    ColumnVector getKeys() {
+        return columns.get(columns.size() - 1);
+    }
+
+    void swapRows(RowBatch other) {
+        for (int index = 0; index < columns.size(); index++) {
+            columns.get(index).swapRows(other.columns.get(index));
+        }
+    }
+
+    /** Appends the rows that each column in turn has written to {@code block}. */
+    void readRows(byte[] block) {
+        int offset = 0;
+        for (ColumnVector column : columns) {
+            offset = column.readRows(block, offset);
+        }
+    }
+
     int getRowCount() {
         return columns.get(0).getRowCount();
     }
@@ -68,9 +93,7 @@ record RowBatch(List<ColumnVector> columns) {
     int[] computeRowSizes() {
         int[] sizes = new int[getRowCount()];
         for (ColumnVector column : columns) {
-            for (int row = 0; row < sizes.length; row++) {
-                sizes[row] += (int) column.getSizeBytes(row, row + 1);
-            }
+            column.addRowSizes(sizes);
         }
         return sizes;
     }

@@ -4,11 +4,15 @@ package io.epochsink.compaction.rewrite.columns;
 final class RowSelection {
     final int[] sourceIndexes;
     final int[] rows;
+    /** Scratch space: where the value of each row starts in the column that is being copied. */
+    final int[] valueOffsets;
+
     private int count;
 
     RowSelection(int capacity) {
         sourceIndexes = new int[capacity];
         rows = new int[capacity];
+        valueOffsets = new int[capacity];
     }
 
     /** Returns the rows of one source that {@code rows} has from {@code start} up to {@code end}. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import io.epochsink.parquet.LeafColumn;
 import io.epochsink.storage.ByteSink;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -71,7 +70,7 @@ final class SortKeyEncoder {
 
     private static void encodeField(Field field, ColumnVector vector, int row, ByteSink target) {
         int offset = vector.getValueOffset(row);
-        Object value = offset == vector.getValueOffset(row + 1) ? null : readValue(field.column(), vector, offset);
+        Object value = offset == vector.getValueOffset(row + 1) ? null : vector.readValue(field.column(), offset);
         if (value != null && field.transform() != null) {
             value = field.transform()
                     .apply(convertToIceberg(value, field.column().icebergType()));
@@ -90,50 +89,32 @@ final class SortKeyEncoder {
         }
     }
 
-    /** Returns the value in its physical type; a decimal is unscaled. */
-    private static Object readValue(LeafColumn column, ColumnVector vector, int offset) {
-        ByteSink values = vector.values;
-        int start = vector.getContentOffset(offset);
-        return switch (column.physicalType()) {
-            case BOOLEAN -> (int) values.getArray()[offset];
-            case INT32 -> values.getInt(offset);
-            case INT64 -> values.getLong(offset);
-            case FLOAT -> (double) Float.intBitsToFloat(values.getInt(offset));
-            case DOUBLE -> Double.longBitsToDouble(values.getLong(offset));
-            case SIGNED_FIXED -> new BigInteger(values.getArray(), offset, vector.valueWidth);
-            case BYTE_ARRAY, FIXED -> ByteBuffer.wrap(values.getArray(), start, vector.getValueEnd(offset) - start);
-        };
-    }
-
     private static Object convertToIceberg(Object value, Type type) {
-        if (type instanceof Types.DecimalType decimal) {
-            return value instanceof BigInteger unscaled
-                    ? new BigDecimal(unscaled, decimal.scale())
-                    : BigDecimal.valueOf(((Number) value).longValue(), decimal.scale());
-        }
-        if (!(value instanceof ByteBuffer bytes)) {
+        if (!(value instanceof byte[] bytes)) {
             return value;
         }
         return type instanceof Types.StringType
-                ? StandardCharsets.UTF_8.decode(bytes).toString()
-                : Conversions.fromByteBuffer(type, bytes.slice());
+                ? new String(bytes, StandardCharsets.UTF_8)
+                : Conversions.fromByteBuffer(type, ByteBuffer.wrap(bytes));
     }
 
     private static void encodeValue(Object value, ByteSink target) {
-        if (value instanceof ByteBuffer bytes) {
-            encodeBytes(bytes, target);
+        if (value instanceof byte[] bytes) {
+            encodeBytes(ByteBuffer.wrap(bytes), target);
         } else if (value instanceof Long || value instanceof Integer) {
             encodeUnsigned(((Number) value).longValue() ^ Long.MIN_VALUE, target);
-        } else if (value instanceof Double number) {
-            long bits = Double.doubleToLongBits(number);
+        } else if (value instanceof Double || value instanceof Float) {
+            long bits = Double.doubleToLongBits(((Number) value).doubleValue());
             encodeUnsigned(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE, target);
+        } else if (value instanceof Boolean flag) {
+            target.write(flag ? 1 : 0);
         } else if (value instanceof BigDecimal decimal) {
-            encodeValue(decimal.unscaledValue(), target);
-        } else if (value instanceof BigInteger number) {
-            byte[] bytes = number.toByteArray();
-            target.write(number.signum() < 0 ? 0 : 1);
-            target.writeRepeated(number.signum() < 0 ? -1 : 0, DECIMAL_BYTES - bytes.length);
+            byte[] bytes = decimal.unscaledValue().toByteArray();
+            target.write(decimal.signum() < 0 ? 0 : 1);
+            target.writeRepeated(decimal.signum() < 0 ? -1 : 0, DECIMAL_BYTES - bytes.length);
             target.write(bytes);
+        } else if (value instanceof ByteBuffer bytes) {
+            encodeBytes(bytes, target);
         } else {
             encodeBytes(StandardCharsets.UTF_8.encode(((CharSequence) value).toString()), target);
         }

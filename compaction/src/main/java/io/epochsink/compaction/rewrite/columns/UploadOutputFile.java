@@ -2,29 +2,43 @@ package io.epochsink.compaction.rewrite.columns;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectUpload;
+import io.epochsink.storage.Prefetcher;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.parquet.io.OutputFile;
 import org.apache.parquet.io.PositionOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** A new object that is uploaded in parts, each in the background while the next is written. A small one takes a single PUT. */
+/** A new object that is uploaded in parts, several at a time, while the next is written. A small one takes a single PUT. */
 final class UploadOutputFile implements OutputFile, AutoCloseable {
-    /** A row group is written at once, so a smaller part would make the writer wait for its upload. */
-    private static final int PART_BYTES = 16 << 20;
+    static final int PART_BYTES = 8 << 20;
 
     private final ObjectStorage storage;
     private final String location;
-    private final BackgroundCall<byte[]> partUpload;
+    private final CompletionService<byte[]> completions;
+    private final int maxPendingCount;
+    private final List<Future<byte[]>> pendingParts = new ArrayList<>();
+    /** Each part in flight holds the read lock, so that none is stored after the abort. */
+    private final ReadWriteLock abortLock = new ReentrantReadWriteLock();
+
     private byte[] buffer = new byte[0];
     private int bufferedBytes;
     private long submittedBytes;
     private @Nullable ObjectUpload upload;
 
-    UploadOutputFile(ObjectStorage storage, String location, ExecutorService threads) {
+    UploadOutputFile(ObjectStorage storage, String location, ExecutorService threads, int maxPendingCount) {
         this.storage = storage;
         this.location = location;
-        partUpload = new BackgroundCall<>(threads);
+        this.maxPendingCount = maxPendingCount;
+        completions = new ExecutorCompletionService<>(threads);
     }
 
     /** Makes the object visible. Closing the stream does not, because a failed writer closes it too. */
@@ -33,8 +47,8 @@ final class UploadOutputFile implements OutputFile, AutoCloseable {
         if (upload == null) {
             storage.putObject(location, rest);
         } else {
-            partUpload.takeResult();
             upload.writePart(rest);
+            pendingParts.forEach(Prefetcher::awaitResult);
             upload.completeUpload();
         }
     }
@@ -46,11 +60,13 @@ final class UploadOutputFile implements OutputFile, AutoCloseable {
     /** Discards the parts, unless the upload was completed. */
     @Override
     public void close() {
-        partUpload.close();
+        pendingParts.forEach(part -> part.cancel(true));
         if (upload != null) {
-            // A part in flight could otherwise be stored after the abort.
-            synchronized (this) {
+            abortLock.writeLock().lock();
+            try {
                 upload.close();
+            } finally {
+                abortLock.writeLock().unlock();
             }
         }
     }
@@ -117,14 +133,34 @@ final class UploadOutputFile implements OutputFile, AutoCloseable {
         ObjectUpload target = upload == null ? storage.startUpload(location) : upload;
         upload = target;
         byte[] part = buffer;
-        buffer = partUpload.takeResult().orElseGet(() -> new byte[PART_BYTES]);
+        buffer = takeFreeBuffer();
         bufferedBytes = 0;
         submittedBytes += PART_BYTES;
-        partUpload.startCall(() -> {
-            synchronized (this) {
-                target.writePart(part);
+        Runnable write = target.preparePart(part);
+        pendingParts.add(completions.submit(() -> {
+            abortLock.readLock().lockInterruptibly();
+            try {
+                write.run();
+                return part;
+            } finally {
+                abortLock.readLock().unlock();
             }
+        }));
+    }
+
+    /** Returns the buffer of any finished part, so that one slow part does not delay the others. */
+    private byte[] takeFreeBuffer() {
+        try {
+            Future<byte[]> finished = pendingParts.size() < maxPendingCount ? completions.poll() : completions.take();
+            if (finished == null) {
+                return new byte[PART_BYTES];
+            }
+            byte[] part = Prefetcher.awaitResult(finished);
+            pendingParts.removeIf(pending -> pending == finished);
             return part;
-        });
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CancellationException("Interrupted while uploading " + location);
+        }
     }
 }

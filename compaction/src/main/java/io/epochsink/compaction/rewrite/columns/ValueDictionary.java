@@ -2,20 +2,20 @@ package io.epochsink.compaction.rewrite.columns;
 
 import io.epochsink.storage.ByteSink;
 import io.epochsink.storage.LittleEndian;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.bytes.BytesUtils;
-import org.apache.parquet.bytes.HeapByteBufferAllocator;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.values.rle.RunLengthBitPackingHybridEncoder;
 
 /** The dictionary of one column chunk. It compares plain encodings, so it needs no object for a value and serves every type. */
 final class ValueDictionary {
     private static final int INITIAL_SLOT_COUNT = 64;
+    /** Up to this size, a loop over words is faster than the JDK's vectorized comparison. */
+    private static final int MAX_SHORT_VALUE_BYTES = 32;
+
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     /** No file depends on it. It keeps a set of values from colliding in every process. */
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
@@ -34,7 +34,7 @@ final class ValueDictionary {
      * Returns the values of {@code page} as ids. Returns nothing if the dictionary would exceed {@code maxBytes}, or saves nothing on
      * its first page; it then takes no further page.
      */
-    Optional<BytesInput> encodePage(ColumnVector page, int valueCount, int maxBytes) throws IOException {
+    Optional<BytesInput> encodePage(ColumnVector page, int valueCount, int maxBytes) {
         int[] ids = new int[valueCount];
         int offset = 0;
         for (int index = 0; index < valueCount && entries.getSize() <= maxBytes; index++) {
@@ -69,15 +69,9 @@ final class ValueDictionary {
                 + (long) Integer.BYTES * entryOffsets.length;
     }
 
-    private BytesInput encodeIds(int[] ids) throws IOException {
-        int bitWidth = BytesUtils.getWidthFromMaxInt(entryCount - 1);
-        int capacity = (int) ((long) ids.length * bitWidth / Byte.SIZE) + INITIAL_SLOT_COUNT;
-        var encoder = new RunLengthBitPackingHybridEncoder(
-                bitWidth, capacity, capacity, HeapByteBufferAllocator.getInstance());
-        for (int id : ids) {
-            encoder.writeInt(id);
-        }
-        return BytesInput.concat(BytesInput.from(new byte[] {(byte) bitWidth}), encoder.toBytes());
+    private BytesInput encodeIds(int[] ids) {
+        ByteSink encoded = IdEncoder.encodeIds(ids, BytesUtils.getWidthFromMaxInt(entryCount - 1));
+        return BytesInput.from(encoded.getArray(), 0, encoded.getSize());
     }
 
     private int findOrAddEntry(byte[] values, int start, int end) {
@@ -100,7 +94,25 @@ final class ValueDictionary {
     }
 
     private boolean hasValue(int id, byte[] values, int start, int end) {
-        return Arrays.equals(entries.getArray(), entryOffsets[id], entryOffsets[id + 1], values, start, end);
+        byte[] bytes = entries.getArray();
+        int entryStart = entryOffsets[id];
+        int length = end - start;
+        if (length != entryOffsets[id + 1] - entryStart) {
+            return false;
+        }
+        if (length == Integer.BYTES) {
+            return LittleEndian.getInt(bytes, entryStart) == LittleEndian.getInt(values, start);
+        }
+        if (length < Long.BYTES || length > MAX_SHORT_VALUE_BYTES) {
+            return Arrays.equals(bytes, entryStart, entryStart + length, values, start, end);
+        }
+        long differentBits = LittleEndian.getLong(bytes, entryStart + length - Long.BYTES)
+                ^ LittleEndian.getLong(values, end - Long.BYTES);
+        for (int offset = 0; offset < length - Long.BYTES; offset += Long.BYTES) {
+            differentBits |=
+                    LittleEndian.getLong(bytes, entryStart + offset) ^ LittleEndian.getLong(values, start + offset);
+        }
+        return differentBits == 0;
     }
 
     private void growTable() {
@@ -130,6 +142,9 @@ final class ValueDictionary {
                 hash = mixBits(hash ^ LittleEndian.getLong(values, offset));
             }
             hash ^= LittleEndian.getLong(values, end - Long.BYTES);
+        } else if (end - start >= Integer.BYTES) {
+            hash ^= (long) LittleEndian.getInt(values, start) << Integer.SIZE
+                    | Integer.toUnsignedLong(LittleEndian.getInt(values, end - Integer.BYTES));
         } else {
             for (int offset = start; offset < end; offset++) {
                 hash = Long.rotateLeft(hash, Byte.SIZE) ^ (values[offset] & 0xFF);

@@ -50,7 +50,7 @@ class ColumnRewriterTest {
 
     @BeforeEach
     void openFiles() {
-        files = new TestFiles(directory, ColumnRewriter.SORT_BUFFER_BYTES);
+        files = new TestFiles(directory, ColumnRewriter.SORT_BUFFER_BYTES, 8 << 20, 4);
     }
 
     @AfterEach

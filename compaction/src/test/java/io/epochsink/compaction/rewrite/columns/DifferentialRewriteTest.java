@@ -73,7 +73,10 @@ class DifferentialRewriteTest {
     @MethodSource("listSeeds")
     void rewriteEqualsThatOfIceberg(int seed) throws IOException {
         random = new Random(new SplittableRandom(seed).nextLong());
-        files = new TestFiles(directory, drawElement(List.of(2_000, 30_000, 10_000_000), random));
+        // Runs are in files, in slabs or in both.
+        long slabBytes = List.of(0L, 1L << 20, 32L << 20).get(seed % 3);
+        files = new TestFiles(
+                directory, drawElement(List.of(2_000, 30_000, 10_000_000), random), slabBytes, 1 + seed % 4);
         RandomSchemas schemas = new RandomSchemas(random);
         Schema schema = schemas.drawSchema();
         List<DataFile> inputs = new ArrayList<>();
@@ -95,6 +98,7 @@ class DifferentialRewriteTest {
         }
         mayBeCopy = outputs.size() == 1;
         rewriteAndCompare(outputs, format);
+        assertThat(files.slabs.getAvailableBytes()).isEqualTo(slabBytes);
     }
 
     private OutputFormat drawFormat(Schema schema, SortOrder order) {

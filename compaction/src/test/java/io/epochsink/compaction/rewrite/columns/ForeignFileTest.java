@@ -52,7 +52,7 @@ class ForeignFileTest {
 
     @BeforeEach
     void openFiles() {
-        files = new TestFiles(directory, ColumnRewriter.SORT_BUFFER_BYTES);
+        files = new TestFiles(directory, ColumnRewriter.SORT_BUFFER_BYTES, 0, 1);
     }
 
     @AfterEach

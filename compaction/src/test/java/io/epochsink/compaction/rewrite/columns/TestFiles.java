@@ -28,12 +28,16 @@ import org.apache.parquet.hadoop.ParquetFileReader;
 /** Writes and reads Parquet files in a directory with Iceberg's own classes, and rewrites them with ours. */
 final class TestFiles implements AutoCloseable {
     final ObjectStorage storage = ObjectStorage.create(Map.of());
+    final SlabPool slabs;
+    private final int threadCount;
     private final Path directory;
     private final ColumnRewriter rewriter;
 
-    TestFiles(Path directory, long sortBufferBytes) {
+    TestFiles(Path directory, long sortBufferBytes, long slabBytes, int threadCount) {
         this.directory = directory;
-        rewriter = new ColumnRewriter(sortBufferBytes);
+        this.threadCount = threadCount;
+        slabs = new SlabPool(slabBytes);
+        rewriter = new ColumnRewriter(slabs, sortBufferBytes);
     }
 
     DataFile writeFile(OutputFormat format, List<StructLike> rows) throws IOException {
@@ -89,7 +93,8 @@ final class TestFiles implements AutoCloseable {
                 DataFiles.builder(PartitionSpec.unpartitioned()),
                 () -> "file:" + directory.resolve(UUID.randomUUID() + "-f.parquet"),
                 maxFileBytes);
-        return rewriter.rewriteFiles(storage, inputs, format, output, byteCount -> {});
+        return rewriter.rewriteFiles(
+                inputs, format, output, new ColumnRewriter.Resources(storage, "table", threadCount, byteCount -> {}));
     }
 
     @Override

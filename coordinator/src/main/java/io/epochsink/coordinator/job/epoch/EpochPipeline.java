@@ -114,6 +114,12 @@ public final class EpochPipeline {
             // again.
             epochs.schedule.scheduleImmediateClose();
         }
+        if (epochs.lastClosedEpoch == epochs.inheritedEpoch + 1
+                && epochs.inheritedEpoch > 0
+                && Jobs.getSliceCount(alignedJob) > lastPrepared.getEndOffsetsCount()) {
+            // The first listing of a term finds slices that have waited since an earlier term.
+            epochs.schedule.scheduleImmediateClose();
+        }
         progress = Progress.newBuilder()
                 .setRound(round)
                 .setClosedEpoch(lastPrepared.getEpoch())
@@ -270,6 +276,7 @@ public final class EpochPipeline {
                     && groupsByStream.values().stream().allMatch(group -> group.isDeclared);
             state = isIdle ? State.IDLE : State.OPEN;
             lastPrepared = written.getCheckpoint();
+            epochs.window.recordPreparedEpoch(epoch.hasBacklog());
             if (epoch.hasBacklog()) {
                 epochs.schedule.scheduleImmediateClose();
             }
@@ -395,6 +402,9 @@ public final class EpochPipeline {
                 && !epochs.schedule.isIdleCloseDue(
                         Duration.ofMillis(alignedJob.getSpec().getIdleEpochIntervalMs()))) {
             sendIdleProbe();
+            return false;
+        }
+        if (!epochs.closePermit.test(context.alarm)) {
             return false;
         }
         state = State.COLLECTING_REPORTS;

@@ -10,8 +10,8 @@ import java.time.Duration;
  * How many epochs of a job may be closed and unsaved.
  *
  * <p>An epoch that closes while its predecessor is being committed only waits, and makes later records wait for a
- * further call. It pays off only where the next call would otherwise leave without it: on a shared table, or in a
- * chain of snapshots. The committer may run on another node, so a catalog that refuses chains is recognized from the
+ * further call. It pays off only where the next call would otherwise leave without it: on a shared table, in a
+ * chain of snapshots, or under a backlog. The committer may run on another node, so a catalog that refuses chains is recognized from the
  * commits: each saves one epoch although several were prepared.
  */
 final class EpochWindow {
@@ -21,6 +21,7 @@ final class EpochWindow {
 
     private final EventLoop loop;
     private boolean isTableShared;
+    private boolean hasBacklog;
     private long committedEpoch;
     private boolean isChainExpected;
     private int unchainedCommitCount;
@@ -31,9 +32,14 @@ final class EpochWindow {
         this.loop = loop;
     }
 
+    /** Takes whether a limit has kept records out of the epoch that was prepared last. */
+    void recordPreparedEpoch(boolean epochHasBacklog) {
+        hasBacklog = epochHasBacklog;
+    }
+
     int getSize(JobSpec spec) {
         int chainLength = isChainRefused() ? 1 : spec.getMaxSnapshotsPerRequest();
-        return chainLength > 1 || isTableShared ? 2 * chainLength : 1;
+        return chainLength > 1 || isTableShared || hasBacklog ? 2 * chainLength : 1;
     }
 
     void recordState(JobState job, boolean isTableShared) {

@@ -2,11 +2,11 @@ package io.epochsink.coordinator.job.membership;
 
 import com.google.common.collect.Comparators;
 import io.epochsink.coordinator.job.context.JobContext;
+import io.epochsink.coordinator.state.UploadCheck;
+import io.epochsink.protocol.v1.StagingStep;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Finds the members at fault for an epoch whose reports do not arrive, although the members' streams are alive.
@@ -16,9 +16,11 @@ import org.slf4j.LoggerFactory;
  * or while they stage a backlog: an exclusion discards the epoch and adds to the others' load, so a job that is catching
  * up would lose writers in every round (journal/fleet.md). A group that sends StagingStatus gets that allowance only
  * while its staging advances.
+ *
+ * <p>A round that excludes nobody discards the epoch's work, so it opens only for a group that is silent or stuck. See
+ * journal/feedback-loops.md.
  */
 public final class LagDetector {
-    private static final Logger LOG = LoggerFactory.getLogger(LagDetector.class);
 
     /** How much longer an epoch is given when nothing shows that its missing members are at fault. */
     private static final int UNKNOWN_FAULT_TIMEOUT_FACTOR = 4;
@@ -33,6 +35,7 @@ public final class LagDetector {
 
     private final JobContext context;
     private final Sessions sessions;
+    private final UploadCheck uploadCheck;
 
     /**
      * Extends both timeouts. It grows by the time for which the job completed no epoch, and halves with each epoch that
@@ -49,14 +52,10 @@ public final class LagDetector {
     /** The latest close or completion of an epoch; {@link #backlogAllowance} accounts for the time before it. */
     private long accountedNanos;
 
-    /** Whether this node has tried an upload since the latest close, and whether that succeeded within half a report timeout. */
-    private boolean hasProbedUpload;
-
-    private boolean isStoreWritable;
-
     LagDetector(JobContext context, Sessions sessions) {
         this.context = context;
         this.sessions = sessions;
+        uploadCheck = new UploadCheck(context.loop, context.alarm);
 
         accountedNanos = context.loop.getNanoTime();
     }
@@ -70,8 +69,6 @@ public final class LagDetector {
         }
         accountedNanos = context.loop.getNanoTime();
         lastProgressNanos = accountedNanos;
-        hasProbedUpload = false;
-        isStoreWritable = false;
     }
 
     public void recordReport() {
@@ -116,6 +113,9 @@ public final class LagDetector {
                         || hasFullStandbySet(memberCount)
                         || overdueGroups.stream().allMatch(MemberGroup::hasBlockedMembers)
                         || canStandbysUpload(overdueGroups, memberCount));
+        if (shouldExclude ? isStoreAtFault(overdueGroups) : missing.stream().allMatch(this::isWorking)) {
+            return Optional.empty();
+        }
         boolean isDue = isWriterFault
                 || (shouldExclude
                         ? listOverdueGroups(missing, closedNanos, UNKNOWN_FAULT_TIMEOUT_FACTOR)
@@ -143,30 +143,37 @@ public final class LagDetector {
                 .toList();
     }
 
-    /**
-     * Standbys that are fewer than the members replace them only if this node could upload when the members had already
-     * stalled. One probe for each epoch keeps the end of an outage from counting against members that have not yet retried.
-     */
+    /** Standbys that are fewer than the members replace them only if this node can upload. */
     private boolean canStandbysUpload(List<MemberGroup> overdueGroups, int memberCount) {
-        if (sessions.getAll().size() - memberCount < context.getJob().getSpec().getMinWriterCount()
-                || !overdueGroups.stream().allMatch(group -> group.isDeclared && group.mayWaitForStorage())) {
-            return false;
-        }
-        if (!hasProbedUpload) {
-            hasProbedUpload = true;
-            long startNanos = context.loop.getNanoTime();
-            long closedNanos = accountedNanos;
-            Duration timeout = context.environment.settings().reportTimeout().dividedBy(2);
-            context.loop.whenComplete(
-                    context.environment.warehouse().probeUpload(context.getJob()),
-                    uploaded -> {
-                        isStoreWritable |= accountedNanos == closedNanos
-                                && context.loop.getElapsed(startNanos).compareTo(timeout) < 0;
-                        context.alarm.wakeNow();
-                    },
-                    error -> LOG.debug("Job {} cannot upload a probe", context.name, error));
-        }
-        return isStoreWritable;
+        return sessions.getAll().size() - memberCount
+                        >= context.getJob().getSpec().getMinWriterCount()
+                && overdueGroups.stream().allMatch(group -> group.isDeclared && group.mayWaitForStorage())
+                && checkStoreWritable();
+    }
+
+    /** The files of other members are no evidence, because an outage can begin after they were stored. */
+    private boolean isStoreAtFault(List<MemberGroup> overdueGroups) {
+        return overdueGroups.stream().allMatch(group -> group.waitsForStorage() && hasRecentStatus(group))
+                && (overdueGroups.stream().anyMatch(MemberGroup::isThrottled) || !checkStoreWritable());
+    }
+
+    private boolean checkStoreWritable() {
+        return uploadCheck.checkStoreWritable(
+                () -> context.environment.warehouse().probeUpload(context.getJob()));
+    }
+
+    /** Returns whether the group's staging advances, or waits for uploads, which it retries itself. */
+    private boolean isWorking(MemberGroup group) {
+        return hasRecentStatus(group) && (group.waitsForStorage() || isRecent(group.getLastAdvanceNanos()));
+    }
+
+    private boolean hasRecentStatus(MemberGroup group) {
+        return group.getStep() != StagingStep.STAGING_STEP_UNSPECIFIED && isRecent(group.getLastStatusNanos());
+    }
+
+    private boolean isRecent(long nanos) {
+        return !context.alarm.checkOrArmTimeout(
+                nanos, context.environment.settings().reportTimeout().multipliedBy(UNKNOWN_FAULT_TIMEOUT_FACTOR));
     }
 
     private boolean hasFullStandbySet(int memberCount) {

@@ -33,11 +33,14 @@ public final class MemberGroup {
     public final boolean isDeclared;
 
     private final boolean hasDeadLetterTable;
+    private final SelectionValidator selections;
 
     private StagingStep step = StagingStep.STAGING_STEP_UNSPECIFIED;
 
     private List<Member> blockedMembers = List.of();
     private long lastAdvanceNanos;
+    private long lastStatusNanos;
+    private boolean isThrottled;
     /** The time from the close of the reported epoch until its report arrived. */
     public Duration reportDelay = Duration.ZERO;
 
@@ -47,6 +50,7 @@ public final class MemberGroup {
         this.isDeclared = isDeclared;
         hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
 
+        selections = new SelectionValidator(job, members);
         lastAdvanceNanos = nowNanos;
     }
 
@@ -77,9 +81,10 @@ public final class MemberGroup {
                                     + part.getDeadLetterFilesCount()
                                     + part.getInlineRowsCount()
                                     + part.getPeerReportsCount()
+                                    + (part.hasSelection() ? 1 : 0)
                             > 0) {
-                return Optional.of(
-                        "The peer report of writer " + part.getWriterId() + " has files, inline_rows or peer_reports");
+                return Optional.of("The peer report of writer " + part.getWriterId()
+                        + " has files, inline_rows, a selection or peer_reports");
             }
             for (SliceRange range : part.getRangesList()) {
                 recordCount += range.getRecordCount();
@@ -100,12 +105,16 @@ public final class MemberGroup {
                                     budget.getMaxFileCount(),
                                     budget.getMaxInlineBytes()));
         }
-        return findFileError(report, recordCount);
+        long storedCount = recordCount
+                - report.getSelection().getFilteredCount()
+                - report.getSelection().getDuplicateCount();
+        return selections.findValidationError(report).or(() -> findFileError(report, storedCount));
     }
 
     /** Advances the members past a valid report. Returns a report for each member; the first has the files. */
     public List<Report> acceptReport(Report report) {
         List<Report> parts = splitReport(report);
+        selections.acceptReport(report);
 
         for (int index = 0; index < members.size(); index++) {
             members.get(index).acceptReport(parts.get(index));
@@ -130,6 +139,8 @@ public final class MemberGroup {
 
     public void recordStatus(StagingStatus status, long nowNanos) {
         step = status.getStep();
+        lastStatusNanos = nowNanos;
+        isThrottled = status.getIsThrottled();
         Set<String> blockedWriterIds = Set.copyOf(status.getBlockedWriterIdsList());
         blockedMembers = members.stream()
                 .filter(member -> blockedWriterIds.contains(member.session.writerId))
@@ -156,6 +167,19 @@ public final class MemberGroup {
     /** Returns the members that can be the cause of a missing report: those that the group has named, or else all. */
     List<Member> listSuspects() {
         return hasBlockedMembers() ? blockedMembers : members;
+    }
+
+    long getLastStatusNanos() {
+        return lastStatusNanos;
+    }
+
+    boolean isThrottled() {
+        return isThrottled && waitsForStorage();
+    }
+
+    /** A queued epoch waits for the memory that other jobs' unstored files hold. */
+    boolean waitsForStorage() {
+        return step == StagingStep.STAGING_STEP_UPLOADING || step == StagingStep.STAGING_STEP_QUEUED;
     }
 
     boolean mayWaitForStorage() {

@@ -19,12 +19,12 @@ public final class MissingReports {
 
     public static Blocker describeDelay(long epoch, List<MemberGroup> groups) {
         String steps = groups.stream()
-                .map(group -> describeStep(group.getStep()))
+                .map(group -> group.isThrottled() ? "object storage throttles uploads" : describeStep(group.getStep()))
                 .filter(step -> !step.isEmpty())
                 .distinct()
                 .collect(Collectors.joining(", or "));
         BlockerCause cause = groups.stream()
-                .map(MemberGroup::getStep)
+                .map(group -> group.isThrottled() ? StagingStep.STAGING_STEP_UPLOADING : group.getStep())
                 .max(Comparator.naturalOrder())
                 .map(MissingReports::getCause)
                 .orElse(BlockerCause.MISSING_REPORTS);

@@ -1,7 +1,6 @@
 package io.epochsink.coordinator.job.membership;
 
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Lists;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.JobState;
@@ -40,12 +39,11 @@ public final class SiblingJobs {
         this.context = context;
     }
 
-    /** {@code jobs} are all jobs of the table, in the order of their names. */
+    /** {@code jobs} is the table's list of {@link io.epochsink.coordinator.state.JobIndex#listJobs}. */
+    @SuppressWarnings("ReferenceEquality") // The index replaces the list when a name, an adoption or a spec changes.
     public void onTableJobs(List<JobState> jobs) {
-        boolean hasSameNames = listNames(jobs).equals(listNames(existingJobs))
-                && listExcludedNames(jobs).equals(listExcludedNames(existingJobs));
-        existingJobs = jobs;
-        if (!hasSameNames) {
+        if (jobs != existingJobs) {
+            existingJobs = jobs;
             generation++;
             firstReadEpoch = OptionalLong.empty();
             isReading = false;
@@ -111,13 +109,10 @@ public final class SiblingJobs {
 
     /** Until a job has adopted its watermark, only the table has the slices that were saved under its name. */
     private List<String> listExcludedNames(List<JobState> jobs) {
-        return listNames(jobs.stream()
+        return jobs.stream()
                 .filter(job -> job.getAdopted()
                         || job.getSpec().getRepeatsInputOfList().contains(context.name))
-                .toList());
-    }
-
-    private static List<String> listNames(List<JobState> jobs) {
-        return Lists.transform(jobs, job -> job.getSpec().getName());
+                .map(job -> job.getSpec().getName())
+                .toList();
     }
 }

@@ -4,6 +4,7 @@ import io.epochsink.table.api.ManifestCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** The most that one rewrite takes, unless a single manifest has more. */
 record BatchLimits(int manifestCount, long manifestBytes, long fileCount, long rowCount) {
@@ -23,6 +24,18 @@ record BatchLimits(int manifestCount, long manifestBytes, long fileCount, long r
             start += count;
         }
         return batches;
+    }
+
+    /** Returns whether further manifests like {@code manifests} would reach the limit on rows before any other. */
+    boolean isLimitedByRows(List<TrackedManifest> manifests) {
+        double rowShare = sumManifests(manifests, manifest -> ManifestCounts.countLiveRows(manifest.info)) / rowCount;
+        return manifests.size() <= rowShare * manifestCount
+                && sumManifests(manifests, manifest -> manifest.info.getSizeBytes()) <= rowShare * manifestBytes
+                && sumManifests(manifests, TrackedManifest::getFileCount) <= rowShare * fileCount;
+    }
+
+    private static double sumManifests(List<TrackedManifest> manifests, ToLongFunction<TrackedManifest> function) {
+        return (double) manifests.stream().mapToLong(function).sum();
     }
 
     /** Returns the length of the longest prefix of {@code manifests} that is within the limits. */

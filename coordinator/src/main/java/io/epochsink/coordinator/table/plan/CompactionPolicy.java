@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table.plan;
 import com.google.common.collect.Comparators;
 import io.epochsink.table.api.CompactionStage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
@@ -12,12 +13,14 @@ import java.util.List;
  * @param interval the longest wait of a new manifest
  * @param idleTime how long ago the table last got a new manifest
  * @param isSettled whether the table is idle, and none of its manifests is transient
+ * @param newManifestCount the number of new manifests in the head, including the inputs of running tasks
  * @param finalRowCount the expected number of rows in a file of the target size
  */
 record CompactionPolicy(
         Duration interval,
         Duration idleTime,
         boolean isSettled,
+        long newManifestCount,
         long finalRowCount,
         long inactiveSequenceNumber,
         long nowNanos) {
@@ -26,9 +29,16 @@ record CompactionPolicy(
     static final int MAX_MERGED_AGE_INTERVALS = 60;
 
     static final int NEW_MANIFESTS_PER_BATCH = 100;
+    /**
+     * Every commit writes, and every query reads, the list of all manifests. While more new ones than this wait, a merge
+     * combines only the manifests, which is much faster, and leaves their files to the final encoding.
+     */
+    static final int MAX_WAITING_NEW_MANIFESTS = 1_000;
 
     private static final Duration MIN_SCALED_INTERVAL = Duration.ofMillis(100);
     private static final int FAN_IN = 10;
+    private static final int MAX_DIRECT_MANIFEST_COUNT = 400;
+    private static final int MAX_INPUT_FILE_COUNT = 4_000;
     private static final long LARGE_MANIFEST_BYTES = 2 << 20;
     private static final long MAX_INPUT_BYTES = 8 << 20;
     private static final BatchLimits OPEN_LIMITS =
@@ -37,7 +47,17 @@ record CompactionPolicy(
             new BatchLimits(FAN_IN, MAX_INPUT_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
 
     /** {@code level} is that of {@link io.epochsink.table.v1.RewriteTask#getLevel}. */
-    record Batch(int level, List<TrackedManifest> inputs) {
+    record Batch(int level, List<TrackedManifest> inputs, Mode mode) {
+        enum Mode {
+            COMPACT_FILES,
+            KEEP_FILES,
+            SORT_KEY_RANGES
+        }
+
+        Batch(int level, List<TrackedManifest> inputs) {
+            this(level, inputs, Mode.COMPACT_FILES);
+        }
+
         static Batch createSingle(TrackedManifest input) {
             return new Batch(
                     input.stage == CompactionStage.NEW
@@ -51,22 +71,72 @@ record CompactionPolicy(
         return Comparators.max(interval, MIN_SCALED_INTERVAL).multipliedBy(factor);
     }
 
-    /** Returns disjoint batches of {@code manifests}, which have one level and one partition spec, and are oldest first. */
+    /** Returns disjoint batches of {@code manifests}, which have one partition spec and are oldest first. They have one level, but new ones count as merged. */
     List<Batch> planLevel(int level, List<TrackedManifest> manifests) {
         return switch (CompactionStage.ofLevel(level)) {
-            case NEW -> createBatches(CompactionStage.MERGED.getLevel(), splitNew(manifests));
-            case MERGED -> createBatches(CompactionStage.FINAL.getLevel(), splitMerged(manifests));
+            case NEW, MERGED -> planNewData(manifests);
             case OPEN -> createBatches(CompactionStage.FINAL.getLevel(), selectOpen(manifests));
             // The smallest first, so that few manifests are pending at a time.
-            case PENDING ->
+            case PENDING, KEY_RANGE_PENDING ->
                 sortBySize(manifests).stream().map(Batch::createSingle).toList();
             case FINAL -> createBatches(level + 1, FINAL_LIMITS.splitManifests(selectSmall(manifests), rest -> false));
         };
     }
 
+    /** New manifests need no merge if they soon fill a final file. Merged ones are older, and go first. */
+    private List<Batch> planNewData(List<TrackedManifest> manifests) {
+        List<TrackedManifest> merged = selectStage(manifests, CompactionStage.MERGED);
+        List<Batch> batches = new ArrayList<>(createBatches(CompactionStage.FINAL.getLevel(), splitMerged(merged)));
+        int plannedCount =
+                batches.stream().mapToInt(batch -> batch.inputs().size()).sum();
+        List<TrackedManifest> rest = new ArrayList<>(merged.subList(plannedCount, merged.size()));
+        rest.addAll(selectStage(manifests, CompactionStage.NEW));
+        BatchLimits limits = createFinalLimits(MAX_DIRECT_MANIFEST_COUNT);
+        int start = 0;
+        for (int fittingCount;
+                (fittingCount = limits.countFitting(rest.subList(start, rest.size()))) < rest.size() - start; ) {
+            List<TrackedManifest> inputs = rest.subList(start, start + Math.max(1, fittingCount));
+            if (!limits.isLimitedByRows(inputs)) {
+                break;
+            }
+            batches.add(createDirectBatch(inputs));
+            start += inputs.size();
+        }
+        List<TrackedManifest> unplanned = selectStage(rest.subList(start, rest.size()), CompactionStage.NEW);
+        boolean isFilling = start + limits.countFitting(rest.subList(start, rest.size())) == rest.size()
+                && limits.isLimitedByRows(unplanned);
+        if (!unplanned.isEmpty() && (!isFilling || hasWaitedOneInterval(unplanned.get(0)))) {
+            batches.addAll(createBatches(CompactionStage.MERGED.getLevel(), splitNew(unplanned)));
+        }
+        return batches;
+    }
+
+    /** Every commit lists all manifests, so those of a batch are merged if it has found no worker, or if the workers are slow. Their files stay as they are. */
+    private Batch createDirectBatch(List<TrackedManifest> inputs) {
+        List<TrackedManifest> unmerged = selectStage(inputs, CompactionStage.NEW);
+        return unmerged.size() > 1
+                        && (newManifestCount > MAX_WAITING_NEW_MANIFESTS
+                                || hasWaitedOneInterval(unmerged.get(unmerged.size() - 1)))
+                ? new Batch(CompactionStage.MERGED.getLevel(), unmerged, Batch.Mode.KEEP_FILES)
+                : new Batch(CompactionStage.FINAL.getLevel(), inputs);
+    }
+
+    private boolean hasWaitedOneInterval(TrackedManifest manifest) {
+        return manifest.getAge(nowNanos).compareTo(interval) >= 0;
+    }
+
+    private BatchLimits createFinalLimits(int manifestCount) {
+        return new BatchLimits(
+                manifestCount, MAX_INPUT_BYTES, MAX_INPUT_FILE_COUNT, finalRowCount - finalRowCount / 20);
+    }
+
+    private static List<TrackedManifest> selectStage(List<TrackedManifest> manifests, CompactionStage stage) {
+        return manifests.stream().filter(manifest -> manifest.stage == stage).toList();
+    }
+
     /** Several merged files make one final file, so that its size can come close to the target. */
     private List<List<TrackedManifest>> splitNew(List<TrackedManifest> manifests) {
-        return new BatchLimits(NEW_MANIFESTS_PER_BATCH, MAX_INPUT_BYTES, 4_000, finalRowCount / 8)
+        return new BatchLimits(NEW_MANIFESTS_PER_BATCH, MAX_INPUT_BYTES, MAX_INPUT_FILE_COUNT, finalRowCount / 8)
                 .splitManifests(manifests, rest -> {
                     boolean hasSeveralFiles = rest.size() > 1 || rest.get(0).getFileCount() > 1;
                     return rest.get(0)
@@ -77,7 +147,7 @@ record CompactionPolicy(
     }
 
     private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests) {
-        return new BatchLimits(200, MAX_INPUT_BYTES, 4_000, finalRowCount - finalRowCount / 20)
+        return createFinalLimits(200)
                 .splitManifests(
                         manifests,
                         rest -> idleTime.compareTo(scaleInterval(interval, IDLE_INTERVALS)) >= 0

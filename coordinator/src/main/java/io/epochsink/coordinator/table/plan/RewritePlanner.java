@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.table.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
@@ -39,12 +40,6 @@ final class RewritePlanner {
     /** Smaller outputs are mostly footers and dictionaries, and say little about the size of a row. */
     private static final long MIN_SAMPLE_ROWS_PER_FILE = 10_000;
 
-    /**
-     * Every commit writes, and every query reads, the list of all manifests. While more new ones than this wait, a merge
-     * combines only the manifests, which is much faster, and leaves their files to the final encoding.
-     */
-    private static final int MAX_WAITING_NEW_MANIFESTS = 1_000;
-
     /** The manifests of the head by location, oldest first. */
     private Map<String, TrackedManifest> manifests = Map.of();
 
@@ -75,7 +70,7 @@ final class RewritePlanner {
         for (LiveManifest live : Lists.reverse(head)) {
             String location = live.info().getLocation();
             TrackedManifest manifest = manifests.get(location);
-            if (manifest == null) {
+            if (manifest == null || !manifest.hasRowIdsOf(live.info())) {
                 manifest = new TrackedManifest(
                         live.info(),
                         live.level(),
@@ -119,22 +114,29 @@ final class RewritePlanner {
         List<TrackedManifest> available = deletes.data().stream()
                 .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
                 .toList();
-        boolean hasManifestBacklog = available.stream()
-                        .filter(manifest -> manifest.stage == CompactionStage.NEW)
-                        .count()
-                > MAX_WAITING_NEW_MANIFESTS;
-        LargeFilePolicy largeFiles = LargeFilePolicy.create(deletes.data(), settings.interval(), nowNanos);
-        for (Batch batch : planBatches(available, policy, needsPurge)) {
+        boolean hasManifestBacklog = countNewManifests(available) > CompactionPolicy.MAX_WAITING_NEW_MANIFESTS;
+        // The key-range pass purges only the files that it sorts.
+        List<Batch> keyRangeBatches = settings.compactsFiles() && settings.keyRangeFileCount() > 1
+                ? new KeyRangePolicy(policy.inactiveSequenceNumber())
+                        .planBatches(available.stream()
+                                .filter(needsPurge
+                                        .or(TrackedManifest::isIsolated)
+                                        .negate())
+                                .toList())
+                : List.of();
+        for (Batch batch : Iterables.concat(
+                planBatches(selectUnplanned(available, keyRangeBatches), policy, needsPurge), keyRangeBatches)) {
             boolean isMerge = batch.level() == CompactionStage.MERGED.getLevel();
-            boolean keepsFiles = !settings.compactsFiles() || (hasManifestBacklog && isMerge);
+            boolean keepsFiles = !settings.compactsFiles()
+                    || batch.mode() == Batch.Mode.KEEP_FILES
+                    || (hasManifestBacklog && isMerge);
             tasks.add(RewriteTask.newBuilder()
                     .addAllInputs(Lists.transform(batch.inputs(), input -> input.info))
                     .setLevel(batch.level())
                     .setKeepsFiles(keepsFiles)
-                    .setMergesLargeFiles(
-                            isMerge && largeFiles.needsMerge(batch.inputs().get(0)))
                     .setPurgesDeletedRows(
                             settings.compactsFiles() && batch.inputs().stream().anyMatch(needsPurge))
+                    .setKeyRangeFileCount(batch.mode() == Batch.Mode.SORT_KEY_RANGES ? settings.keyRangeFileCount() : 0)
                     .setTargetFileBytes(settings.targetFileBytes())
                     .setInactiveSequenceNumber(policy.inactiveSequenceNumber())
                     .setFinalBytesPerRow(finalBytesPerRow));
@@ -180,6 +182,7 @@ final class RewritePlanner {
                 .forEach(manifest -> manifest.analysis = isRewritable(manifest)
                         ? ManifestAnalysis.NONE
                         : new ManifestAnalysis(
+                                0,
                                 0,
                                 listManifests(true).stream()
                                         .collect(Collectors.toMap(
@@ -235,15 +238,14 @@ final class RewritePlanner {
         Map<Tier, List<TrackedManifest>> tiers = available.stream()
                 .filter(manifest -> !manifest.isIsolated())
                 .collect(Collectors.groupingBy(
-                        manifest -> new Tier(manifest.level, manifest.info.getSpecId()),
+                        manifest -> new Tier(
+                                Math.max(manifest.level, CompactionStage.MERGED.getLevel()), manifest.info.getSpecId()),
                         () -> new TreeMap<>(Tier.PRIORITY),
                         Collectors.toList()));
         List<Batch> batches = new ArrayList<>();
         tiers.forEach((tier, members) -> batches.addAll(policy.planLevel(tier.level(), members)));
 
-        Set<TrackedManifest> remaining = new LinkedHashSet<>(available);
-        batches.forEach(batch -> batch.inputs().forEach(remaining::remove));
-        for (TrackedManifest manifest : remaining) {
+        for (TrackedManifest manifest : selectUnplanned(available, batches)) {
             if (needsPurge.test(manifest) || manifest.isIsolated()) {
                 batches.add(Batch.createSingle(manifest));
             } else if (!manifest.isTransient() && manifest.info.getAddedFileCount() > 0) {
@@ -252,6 +254,12 @@ final class RewritePlanner {
             }
         }
         return batches;
+    }
+
+    private static List<TrackedManifest> selectUnplanned(List<TrackedManifest> manifests, List<Batch> batches) {
+        Set<TrackedManifest> remaining = new LinkedHashSet<>(manifests);
+        batches.forEach(batch -> batch.inputs().forEach(remaining::remove));
+        return List.copyOf(remaining);
     }
 
     private CompactionPolicy advancePolicy(TableVersion table, Rewrites settings, long nowNanos) {
@@ -276,9 +284,16 @@ final class RewritePlanner {
                 interval,
                 idleTime,
                 isSettled,
+                countNewManifests(listManifests(false)),
                 (long) (settings.targetFileBytes() / estimateBytesPerRow(table)),
                 settings.compactsFiles() ? inactiveSequenceNumber : 0,
                 nowNanos);
+    }
+
+    private static long countNewManifests(List<TrackedManifest> manifests) {
+        return manifests.stream()
+                .filter(manifest -> manifest.stage == CompactionStage.NEW)
+                .count();
     }
 
     private boolean isRewritable(TrackedManifest manifest) {
@@ -304,7 +319,8 @@ final class RewritePlanner {
                 isAffected.put(deletes.getLocation(), effects.contains(Optional.of(true)));
             }
         }
-        return new ManifestAnalysis(rewrite.task().getInactiveSequenceNumber(), isAffected);
+        long inactive = rewrite.task().getInactiveSequenceNumber();
+        return new ManifestAnalysis(inactive, rewrite.task().getKeyRangeFileCount() > 0 ? inactive : 0, isAffected);
     }
 
     /** A manifest list has no file sizes, so the table's mean row size stands in until a final file was written. */

@@ -19,6 +19,7 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
+import io.epochsink.table.v1.RewriteTaskOrBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,6 +46,11 @@ final class RewriteScheduler {
     /** Planning takes a few microseconds for each manifest, so a backlog gets a small share of the event loop. */
     private static final Duration PLANNING_INTERVAL_PER_MANIFEST = Duration.ofNanos(50_000);
 
+    private static final int MIN_URGENT_FILE_COUNT = 500;
+
+    /** The key-range pass takes minutes for each task, so it gets only this fraction of the tasks of another kind. */
+    private static final int KEY_RANGE_DIVISOR = 8;
+
     /** Until the commit, another client's orphan removal sees the outputs as orphans. */
     private static final Duration MAX_UNVERIFIED_AGE = StagedFileAge.MAX_UNVERIFIED_AGE;
 
@@ -53,6 +59,19 @@ final class RewriteScheduler {
 
     /** A view, with its settings and the manifests of its head. */
     private record Head(TableView view, Rewrites settings, List<LiveManifest> manifests, ManifestIndex index) {}
+
+    private enum TaskKind {
+        MERGE,
+        FINAL,
+        KEY_RANGE;
+
+        static TaskKind ofTask(RewriteTaskOrBuilder task) {
+            if (task.getKeyRangeFileCount() > 0) {
+                return KEY_RANGE;
+            }
+            return CompactionStage.isMerge(task) ? MERGE : FINAL;
+        }
+    }
 
     private enum AdoptionState {
         NOT_STARTED,
@@ -165,12 +184,16 @@ final class RewriteScheduler {
                 PLANNING_INTERVAL_PER_MANIFEST.multipliedBy(current.manifests().size()));
     }
 
-    /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. A full batch of manifests does not wait, because every query of recent data reads them all. */
+    /** Rewrites share a snapshot, so that they do not crowd epochs out of the retained snapshots. A full batch of manifests or files does not wait, because every query of recent data reads them all. */
     private boolean isCommitDue(Rewrites settings) {
         int inputCount = finished.stream()
                 .mapToInt(entry -> entry.rewrite.task().getInputsCount())
                 .sum();
+        long removedFileCount = finished.stream()
+                .mapToLong(entry -> entry.rewrite.result().getRemovedFiles().getDeletedFileCount())
+                .sum();
         return inputCount >= CompactionPolicy.NEW_MANIFESTS_PER_BATCH
+                || removedFileCount >= MIN_URGENT_FILE_COUNT
                 || context.loop()
                                 .getElapsed(settledNanos)
                                 .compareTo(settings.interval().dividedBy(3))
@@ -276,12 +299,13 @@ final class RewriteScheduler {
         int capacity = context.store().getRewriteCapacity();
         // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
         int limit = Math.min(capacity, Math.max(1, capacity / 2));
-        Multiset<Boolean> runningByIsMerge = HashMultiset.create(Lists.transform(running, CompactionStage::isMerge));
+        Multiset<TaskKind> runningByKind = HashMultiset.create(Lists.transform(running, TaskKind::ofTask));
         for (RewriteTask.Builder planned : planner.planTasks(
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
-            boolean isMerge = CompactionStage.isMerge(planned);
-            if (runningByIsMerge.count(isMerge) < limit) {
-                runningByIsMerge.add(isMerge);
+            TaskKind kind = TaskKind.ofTask(planned);
+            if (runningByKind.count(kind)
+                    < (kind == TaskKind.KEY_RANGE ? Math.max(1, limit / KEY_RANGE_DIVISOR) : limit)) {
+                runningByKind.add(kind);
                 startTask(current, planned, settings);
             }
         }

@@ -21,10 +21,12 @@ final class TrackedManifest {
      * What tasks have established about a manifest. Manifests are immutable, so it stays true, also after a rollback.
      *
      * @param inactiveSequenceNumber that of the latest task that grouped its files
+     * @param keyRangeSequenceNumber the same, if that task was a part of the key-range pass
      * @param isAffectedByDeletes by the location of each delete manifest that was examined, whether it may delete a row
      */
-    record ManifestAnalysis(long inactiveSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
-        static final ManifestAnalysis NONE = new ManifestAnalysis(0, Map.of());
+    record ManifestAnalysis(
+            long inactiveSequenceNumber, long keyRangeSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
+        static final ManifestAnalysis NONE = new ManifestAnalysis(0, 0, Map.of());
     }
 
     final ManifestInfo info;
@@ -48,6 +50,11 @@ final class TrackedManifest {
         firstSeenNanos = nowNanos;
         firstDeleteNanos = nowNanos;
         retryNanos = nowNanos;
+    }
+
+    /** An upgrade of the table's format assigns row ids to manifests that it has already. */
+    boolean hasRowIdsOf(ManifestInfo other) {
+        return info.hasFirstRowId() == other.hasFirstRowId() && info.getFirstRowId() == other.getFirstRowId();
     }
 
     Duration getAge(long nowNanos) {

@@ -6,9 +6,11 @@ import { getSavedUnixMillis } from "./health.js";
 const MARGIN = { left: 54, right: 8, top: 8, bottom: 22 };
 const ROUND_LANE_HEIGHT = 26;
 const MIN_TIME_LABEL_SPACING = 110;
+const AXIS_UNITS = [[3_600_000, "h"], [60_000, "min"], [1_000, "s"], [1, "ms"]];
 
 /** The steps of an epoch: a CSS class, a label, and the field that holds the step's end. */
 export const EPOCH_STEPS = [
+  ["step-wait", "wait for the previous commit or a round", "closed_micros"],
   ["step-stage", "stage and report", "reported_micros"],
   ["step-prepare", "prepare", "prepared_micros"],
   ["step-commit", "commit", "saved_micros"],
@@ -47,11 +49,12 @@ export function createFreshnessChart(epochs, job, range) {
 
 /** One bar per epoch, at its close, split into the steps until it was saved; and above them one marker per round. */
 export function createTimeline(epochs, rounds, job, range) {
-  const maxMillis = Math.max(100, ...epochs.map((epoch) => epoch.saved_micros / 1_000));
+  const visibleEpochs = epochs.filter((epoch) => epoch.scheduled_close_unix_ms >= range.startMillis);
+  const maxMillis = Math.max(100, ...visibleEpochs.map((epoch) => epoch.saved_micros / 1_000));
   const { svg, getX, getY } = createFrame("Rounds and commits", range, 200, MARGIN.top + ROUND_LANE_HEIGHT, maxMillis);
   const intervalWidth = getX(range.startMillis + job.epoch_interval_ms) - getX(range.startMillis);
   const barWidth = Math.min(16, Math.max(1, 0.7 * intervalWidth));
-  for (const epoch of epochs.filter((candidate) => candidate.scheduled_close_unix_ms >= range.startMillis)) {
+  for (const epoch of visibleEpochs) {
     svg.append(createEpochBar(epoch, getX(epoch.scheduled_close_unix_ms), barWidth, getY));
   }
   rounds.forEach((round, index) => {
@@ -89,7 +92,8 @@ function createRoundMarker(round, x, width, baselineY) {
 
 /** Returns an SVG element with both axes, and the functions from a time and a duration to its coordinates. */
 function createFrame(label, range, height, plotTop, maxMillis) {
-  const tickMillis = chooseTickStep(maxMillis / 4);
+  const [unitMillis, unit] = AXIS_UNITS.find(([millis]) => maxMillis >= 2 * millis) ?? AXIS_UNITS.at(-1);
+  const tickMillis = unitMillis * chooseTickStep(maxMillis / 4 / unitMillis);
   const axisMillis = tickMillis * Math.ceil(maxMillis / tickMillis);
   const plotWidth = range.width - MARGIN.left - MARGIN.right;
   const spanMillis = range.endMillis - range.startMillis;
@@ -100,7 +104,7 @@ function createFrame(label, range, height, plotTop, maxMillis) {
   for (let millis = 0; millis <= axisMillis; millis += tickMillis) {
     svg.append(
       createSvg("line", { class: "grid", x1: MARGIN.left, x2: range.width - MARGIN.right, y1: getY(millis), y2: getY(millis) }),
-      createSvg("text", { x: MARGIN.left - 8, y: getY(millis) + 4, "text-anchor": "end" }, millis ? formatMillis(millis) : "0"));
+      createSvg("text", { x: MARGIN.left - 8, y: getY(millis) + 4, "text-anchor": "end" }, millis ? `${millis / unitMillis} ${unit}` : "0"));
   }
   const timeStep = Math.max(1_000, chooseTickStep((spanMillis * MIN_TIME_LABEL_SPACING) / plotWidth));
   for (let time = Math.ceil(range.startMillis / timeStep) * timeStep; getX(time) < range.width - 30; time += timeStep) {

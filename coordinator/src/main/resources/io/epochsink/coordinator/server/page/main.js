@@ -4,15 +4,17 @@ import { formatTime } from "./format.js";
 import { JobHistory } from "./history.js";
 import { renderJob } from "./job.js";
 import { renderOverview } from "./overview.js";
+import { refreshTooltip } from "./tooltip.js";
 
 const POLL_INTERVAL_MILLIS = 1_000;
 const REQUEST_TIMEOUT_MILLIS = 5_000;
+/** A node waits at most 800 ms for the status of the others. */
+const OVERDUE_MILLIS = 1_000;
 /** The horizontal padding of the content and of a card, as in style.css. */
 const CHART_INSET_PIXELS = 82;
 
 const content = document.getElementById("content");
 const errorBanner = document.getElementById("error");
-const tooltip = document.getElementById("tooltip");
 let currentView = null;
 
 function openView() {
@@ -26,7 +28,9 @@ function openView() {
 
 async function pollStatus(view) {
   while (view === currentView) {
+    const overdueTimer = setTimeout(() => view === currentView && document.body.classList.add("stale"), OVERDUE_MILLIS);
     const result = await fetchStatus(view.jobName ? `api/jobs/${view.jobName}` : "api/cluster");
+    clearTimeout(overdueTimer);
     if (view === currentView) {
       showResult(view, result);
     }
@@ -66,22 +70,12 @@ function showResult(view, { status, nowMillis, error, isMissing }) {
   } else {
     updateChildren(content, renderOverview(status, nowMillis));
   }
+  refreshTooltip();
   // Rows are updated by index, so after a change of their order the focused element is another job's link.
   if (focusedLink && document.activeElement.href !== focusedLink) {
     [...content.querySelectorAll("a")].find((link) => link.href === focusedLink)?.focus({ preventScroll: true });
   }
 }
 
-function showTooltip(event) {
-  const text = event.target.closest?.("[data-tooltip]")?.dataset.tooltip;
-  tooltip.hidden = !text;
-  if (text) {
-    tooltip.textContent = text;
-    tooltip.style.left = `${Math.max(0, Math.min(event.clientX + 14, innerWidth - tooltip.offsetWidth - 20))}px`;
-    tooltip.style.top = `${Math.max(0, event.clientY - tooltip.offsetHeight - 10)}px`;
-  }
-}
-
 addEventListener("hashchange", openView);
-addEventListener("pointermove", showTooltip);
 openView();

@@ -74,6 +74,7 @@ function classifyNode(node, hasQuorum) {
   if (node.is_disk_stalled) return { label: "disk stalled", severity: "bad" };
   if (!hasQuorum) return { label: "unknown", severity: "idle" };
   if (!node.live) return { label: "down", severity: "bad" };
+  if (node.is_slow) return { label: "slow", severity: "warn" };
   return node.draining ? { label: "draining", severity: "warn" } : { label: "live", severity: "good" };
 }
 

@@ -12,7 +12,7 @@ const MAX_BACKLOG_AGE_MILLIS = 300_000;
 const renderIfLoaded = (render) => (table) => (table.tasks.length > 0 ? render(table) : "–");
 
 const COLUMNS = [
-  { title: "Table", render: (table) => table.table },
+  { title: "Table", kind: "name", render: (table) => table.table },
   { title: "Live files", kind: "number", render: renderIfLoaded((table) => formatCount(table.live_file_count)) },
   { title: "Compaction backlog", kind: "number", render: renderIfLoaded(renderBacklog) },
   { title: "Snapshots", kind: "number", render: renderIfLoaded((table) => formatCount(table.snapshot_count)) },

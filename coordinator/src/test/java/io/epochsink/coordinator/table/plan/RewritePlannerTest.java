@@ -24,8 +24,7 @@ import org.junit.jupiter.api.Test;
 
 class RewritePlannerTest {
     /** Without a snapshot summary, a row counts as one byte. */
-    private static final Rewrites SETTINGS = MaintenanceSettings.parseProperties(
-                    Map.of("write.target-file-size-bytes", "1000"))
+    private Rewrites settings = MaintenanceSettings.parseProperties(Map.of("write.target-file-size-bytes", "1000"))
             .rewrites();
 
     private static final TableVersion TABLE = new TableVersion(
@@ -80,6 +79,40 @@ class RewritePlannerTest {
         assertThat(planAfter(Duration.ZERO))
                 .anyMatch(RewriteTask::getKeepsFiles)
                 .allMatch(task -> task.getKeepsFiles() == CompactionStage.isMerge(task));
+    }
+
+    @Test
+    void newManifestsThatFillAFinalFileAreNotMerged() {
+        ManifestInfo merged = addManifest(CompactionStage.MERGED.getLevel(), 400);
+        ManifestInfo first = addManifest(CompactionStage.NEW.getLevel(), 400);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        addManifest(CompactionStage.NEW.getLevel(), 400);
+
+        assertThat(planAfter(Duration.ofSeconds(1))).singleElement().satisfies(task -> {
+            assertThat(task.getInputsList()).containsExactly(merged, first);
+            assertThat(task.getLevel()).isEqualTo(CompactionStage.FINAL.getLevel());
+        });
+    }
+
+    @Test
+    void keyRangePassExaminesAManifestOnceAndNeverDelaysAPurge() {
+        settings = MaintenanceSettings.parseProperties(Map.of("epochsink.compaction.key-range-files", "8"))
+                .rewrites();
+        addManifest(CompactionStage.FINAL.getLevel(), 10);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        RewriteTask selection = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
+        assertThat(selection.getKeyRangeFileCount()).isEqualTo(8);
+        commitRewrite(selection, CompactionStage.KEY_RANGE_WAITING_LEVEL);
+        assertThat(planAfter(Duration.ofHours(1))).isEmpty();
+
+        addManifest(CompactionStage.KEY_RANGE_PENDING.getLevel(), 10);
+        addDeleteManifest();
+        assertThat(planAfter(Duration.ZERO)).singleElement().matches(task -> task.getKeyRangeFileCount() == 8);
+        assertThat(planAfter(Duration.ofMinutes(1)))
+                .hasSize(2)
+                .allMatch(task -> task.getPurgesDeletedRows() && task.getKeyRangeFileCount() == 0);
     }
 
     @Test
@@ -165,7 +198,7 @@ class RewritePlannerTest {
                 .map(LiveManifest::info)
                 .filter(ManifestInfo::getHoldsDeleteFiles)
                 .toList();
-        return planner.planTasks(TABLE, Set.of(), SETTINGS, nowNanos).stream()
+        return planner.planTasks(TABLE, Set.of(), settings, nowNanos).stream()
                 .map(task -> task.addAllDeleteManifests(deletes).build())
                 .toList();
     }

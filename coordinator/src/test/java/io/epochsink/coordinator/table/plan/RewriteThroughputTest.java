@@ -38,10 +38,8 @@ class RewriteThroughputTest {
             MaintenanceSettings.parseProperties(Map.of()).rewrites();
     private static final long ROWS_PER_SECOND = 2_000_000;
     private static final int JOB_COUNT = 60;
-    private static final int FILES_PER_EPOCH = 15;
     private static final long BYTES_PER_ROW = 250;
     private static final long MERGE_NANOS_PER_ROW = 4_000;
-    private static final long FINAL_NANOS_PER_ROW = 20_000;
 
     private final ManualEventLoop loop = new ManualEventLoop();
     /** Oldest first. */
@@ -50,13 +48,17 @@ class RewriteThroughputTest {
     private long sequenceNumber;
     private long manifestCount;
     private long finalRowCount;
+    private int filesPerEpoch = 15;
     private boolean hasLargeFiles;
+    private long finalNanosPerRow = 20_000;
+    private long mergeTaskCount;
     private long mergedRowCount;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void backlogOfTenMinutesIsGoneInTwelveWithTwiceTheNeededThreads(boolean hasLargeFiles) {
         this.hasLargeFiles = hasLargeFiles;
+        filesPerEpoch = hasLargeFiles ? 15 : 150;
         IntStream.range(0, 600).forEach(second -> commitEpochs(ROWS_PER_SECOND));
 
         runSeconds(createScheduler(2), 720);
@@ -67,31 +69,49 @@ class RewriteThroughputTest {
     }
 
     @Test
-    void largeFilesAreMergedAsFarAsTheCountOfLiveFilesRequires() {
+    void largeFilesGoDirectlyToTheFinalEncoding() {
         hasLargeFiles = true;
+        finalNanosPerRow = 2_500;
         RewriteScheduler scheduler = createScheduler(2);
 
         for (int second = 0; second < 300; second++) {
             runSeconds(scheduler, 1);
             assertThat(head.stream()
+                            .filter(manifest -> manifest.level() < CompactionStage.FINAL.getLevel())
                             .mapToLong(manifest -> ManifestCounts.countLiveFiles(manifest.info()))
                             .sum())
-                    .isLessThan(20_000);
+                    .isLessThan(10_000);
         }
 
-        assertThat(mergedRowCount).isLessThan(270 * ROWS_PER_SECOND);
+        assertThat(mergeTaskCount).isZero();
     }
 
     @Test
-    void largeFilesAreNotMergedWhileTheFinalEncodingIsBehind() {
-        hasLargeFiles = true;
+    void backlogMergesOnlyManifests() {
         RewriteScheduler scheduler = createScheduler(0.5);
-        runSeconds(scheduler, 200);
-        mergedRowCount = 0;
 
-        runSeconds(scheduler, 60);
+        runSeconds(scheduler, 260);
 
         assertThat(mergedRowCount).isZero();
+        assertThat(head).hasSizeLessThan(1_200);
+    }
+
+    /** Compactors that share their cores accept every task, and finish it late. */
+    @Test
+    void slowTasksOnFreeThreadsKeepTheManifestListShort() {
+        hasLargeFiles = true;
+        finalNanosPerRow = 50_000;
+        RewriteScheduler scheduler = createScheduler(2);
+
+        int maxManifestCount = 0;
+        for (int second = 0; second < 300; second++) {
+            runSeconds(scheduler, 1);
+            maxManifestCount = Math.max(maxManifestCount, head.size());
+        }
+
+        assertThat(maxManifestCount).isLessThan(1_500);
+        assertThat(mergedRowCount).isZero();
+        assertThat(finalRowCount).isGreaterThan(170 * ROWS_PER_SECOND);
     }
 
     @ParameterizedTest
@@ -113,7 +133,7 @@ class RewriteThroughputTest {
 
     /** The workers have {@code threadRatio} times the threads that the final encoding needs. */
     private RewriteScheduler createScheduler(double threadRatio) {
-        int threadCount = (int) (threadRatio * ROWS_PER_SECOND * FINAL_NANOS_PER_ROW / 1_000_000_000);
+        int threadCount = (int) (threadRatio * ROWS_PER_SECOND * finalNanosPerRow / 1_000_000_000);
         MaintenanceStore store =
                 Reflection.newProxy(MaintenanceStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "getRewriteCapacity" -> 2 * threadCount;
@@ -173,7 +193,7 @@ class RewriteThroughputTest {
         for (int job = 0; job < JOB_COUNT; job++) {
             head.add(new LiveManifest(
                     createManifest()
-                            .setAddedFileCount(FILES_PER_EPOCH)
+                            .setAddedFileCount(filesPerEpoch)
                             .setAddedRowCount(rowCount / JOB_COUNT)
                             .build(),
                     0,
@@ -202,8 +222,9 @@ class RewriteThroughputTest {
                 .mapToLong(ManifestCounts::countLiveRows)
                 .sum();
         boolean isMerge = CompactionStage.isMerge(task);
+        mergeTaskCount += isMerge ? 1 : 0;
         ManifestInfo.Builder output = createManifest().setSnapshotId(isMerge ? 0 : 1);
-        if (task.getInputs(0).getSnapshotId() == 1 || (isMerge && hasLargeFiles && !task.getMergesLargeFiles())) {
+        if (task.getInputs(0).getSnapshotId() == 1 || (isMerge && (hasLargeFiles || task.getKeepsFiles()))) {
             output.setExistingRowCount(rowCount).setExistingFileCount((int) task.getInputsList().stream()
                     .mapToLong(ManifestCounts::countLiveFiles)
                     .sum());
@@ -214,7 +235,7 @@ class RewriteThroughputTest {
         CompletableFuture<RewriteResult> result = new CompletableFuture<>();
         loop.schedule(
                 Duration.ofMillis(300)
-                        .plusNanos(output.getAddedRowCount() * (isMerge ? MERGE_NANOS_PER_ROW : FINAL_NANOS_PER_ROW)),
+                        .plusNanos(output.getAddedRowCount() * (isMerge ? MERGE_NANOS_PER_ROW : finalNanosPerRow)),
                 () -> {
                     result.complete(RewriteResult.newBuilder()
                             .addLiveFiles(output)

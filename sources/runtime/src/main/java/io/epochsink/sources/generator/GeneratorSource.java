@@ -31,6 +31,9 @@ public final class GeneratorSource implements Source {
 
     private static final int MAX_BATCH_EVENTS = 2_000;
 
+    /** A slice without due events is polled this often, for its end offset and to notice its revocation. */
+    private static final long IDLE_POLL_MILLIS = 1_000;
+
     private final EventModel model;
     private final RowEncoder encoder;
     private final InstantSource clock;
@@ -84,11 +87,19 @@ public final class GeneratorSource implements Source {
         private long offset;
         private long dueMicros;
         private int batchEventCount = INITIAL_BATCH_EVENTS;
+        private volatile long nextPollMillis;
 
         EventReader(SliceWriter slice) {
             this.slice = slice;
             this.offset = slice.getNextOffset();
             this.dueMicros = model.getScheduledMicros(slice.getSlice(), offset);
+        }
+
+        @Override
+        public boolean isPollDue() {
+            long remainingMillis = nextPollMillis - clock.millis();
+            // The clock can step back.
+            return remainingMillis <= 0 || remainingMillis > IDLE_POLL_MILLIS;
         }
 
         @Override
@@ -109,6 +120,7 @@ public final class GeneratorSource implements Source {
                 dueMicros = model.getScheduledMicros(slice.getSlice(), ++offset);
             }
             batchEventCount = MAX_BATCH_EVENTS;
+            nextPollMillis = Math.min(dueMicros / 1_000, nowMicros / 1_000 + IDLE_POLL_MILLIS);
             return ReadResult.CAUGHT_UP;
         }
     }

@@ -8,29 +8,29 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.CommonClientConfigs;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.config.SaslConfigs;
 import org.apache.kafka.common.config.types.Password;
 import org.apache.kafka.common.security.JaasContext;
 
-/** The user's Kafka client properties, combined with the settings on which exactly-once delivery depends. */
+/** The user's Kafka client properties, combined with the defaults of the source. */
 final class ClientProperties {
-    private static final Map<String, String> REQUIRED_CONSUMER_SETTINGS = Map.of(
-            ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
-            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
-            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
-            ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false",
-            ConsumerConfig.CHECK_CRCS_CONFIG, "true",
-            // This consumer updates its metadata on the polling thread, which TopicIdCheck relies on.
-            ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
+    /** The operating system then sizes the buffer to the connection's bandwidth and round trip. */
+    private static final Map<String, String> DEFAULT_CONSUMER_SETTINGS =
+            Map.of(ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
 
-    /** Records are saved once per epoch, so fetches are batched for 25 ms rather than returned one by one. */
-    private static final Map<String, String> DEFAULT_CONSUMER_SETTINGS = Map.of(
-            ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "262144",
-            ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "25",
-            ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "4000",
-            ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1");
+    /** A {@link FetchClient} joins no group, always reads committed records with their checksums, and never resets an offset. */
+    private static final Set<String> IGNORED_CONSUMER_SETTINGS = Set.of(
+            ConsumerConfig.GROUP_ID_CONFIG,
+            ConsumerConfig.GROUP_INSTANCE_ID_CONFIG,
+            ConsumerConfig.GROUP_PROTOCOL_CONFIG,
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG,
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG,
+            ConsumerConfig.CHECK_CRCS_CONFIG,
+            ConsumerConfig.AUTO_OFFSET_RESET_CONFIG,
+            ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG);
 
     private static final Map<String, String> DEFAULT_SETTINGS =
             Map.of(CommonClientConfigs.ENABLE_METRICS_PUSH_CONFIG, "false");
@@ -70,6 +70,15 @@ final class ClientProperties {
                         + " in the job file, or bootstrap.servers in the writer's --kafka-properties"));
     }
 
+    /** An interceptor can change or drop records, so ignoring one could save wrong rows. */
+    void checkNoInterceptors() {
+        String classes = userProperties.getOrDefault(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, "");
+        if (!classes.isBlank()) {
+            throw new SourceException("The writer's --kafka-properties has interceptor.classes=" + classes
+                    + ", but the Kafka source runs no interceptors; remove that property");
+        }
+    }
+
     Map<String, Object> createAdminConfig(String bootstrapServers) {
         Map<String, Object> config = new HashMap<>(DEFAULT_SETTINGS);
         config.putAll(userProperties);
@@ -77,13 +86,10 @@ final class ClientProperties {
         return config;
     }
 
-    /** The consumer joins no group: its partitions and offsets come from the alignment. */
     Map<String, Object> createConsumerConfig(String bootstrapServers) {
         Map<String, Object> config = new HashMap<>(DEFAULT_CONSUMER_SETTINGS);
         config.putAll(createAdminConfig(bootstrapServers));
-        config.putAll(REQUIRED_CONSUMER_SETTINGS);
-        config.remove(ConsumerConfig.GROUP_ID_CONFIG);
-        config.remove(ConsumerConfig.GROUP_INSTANCE_ID_CONFIG);
+        config.keySet().removeAll(IGNORED_CONSUMER_SETTINGS);
         return config;
     }
 }

@@ -25,7 +25,7 @@ final class CompactionEvidence {
                 }
             }
         } catch (CorruptRecordException ignored) {
-            // The consumer reports it when it reaches that batch.
+            // The reader reports it when it reaches that batch.
         }
         return false;
     }

@@ -5,14 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.jspecify.annotations.Nullable;
 
-/** The first and the latest batches that a consumer has taken from one fetch of a partition, and the gaps so far that the fetch does not explain. */
+/** The first and the latest batches that were opened in one fetch of a partition, and the gaps so far that the fetch does not explain. */
 final class FetchedBatches {
     /** The offsets from {@code startOffset} to {@code endOffset - 1}, which no batch of the fetch spans. */
     record OffsetGap(long startOffset, long endOffset, int nextLeaderEpoch) {}
@@ -48,7 +47,6 @@ final class FetchedBatches {
     private final boolean isFirstCommittedData;
     private final long lastStableOffset;
     private final Queue<OffsetGap> gaps = new ArrayDeque<>();
-    private BatchHeader previous;
     private BatchHeader latest;
     /** Null until the first gap. */
     private @Nullable Boolean provesCompaction;
@@ -57,7 +55,6 @@ final class FetchedBatches {
     FetchedBatches(long startOffset, RecordBatch firstBatch, PartitionData response) {
         lastStableOffset = response.lastStableOffset();
         first = BatchHeader.fromBatch(firstBatch);
-        previous = first;
         latest = first;
         addGapBeforeLatest(startOffset, response);
         // A broker lists no transaction that ended before the fetch offset, which is not after the first batch.
@@ -70,9 +67,9 @@ final class FetchedBatches {
 
     /** {@code response} is that of the first batch. It is not kept, since it holds the memory of all records. */
     void addBatch(RecordBatch batch, PartitionData response) {
-        previous = latest;
+        long expectedOffset = latest.lastOffset + 1;
         latest = BatchHeader.fromBatch(batch);
-        addGapBeforeLatest(previous.lastOffset + 1, response);
+        addGapBeforeLatest(expectedOffset, response);
     }
 
     private void addGapBeforeLatest(long expectedOffset, PartitionData response) {
@@ -86,6 +83,10 @@ final class FetchedBatches {
         if (!provesCompaction) {
             gaps.add(new OffsetGap(expectedOffset, latest.baseOffset, latest.leaderEpoch));
         }
+    }
+
+    boolean hasGap() {
+        return !gaps.isEmpty();
     }
 
     /** Removes and returns the first gap, if it starts before {@code offset}. */
@@ -110,10 +111,8 @@ final class FetchedBatches {
                 && findBatchBefore(position).filter(BatchHeader::lacksIdentity).isPresent();
     }
 
-    /** Returns the batch that ends before the consumer's {@code position}. The consumer may have opened the next one. */
+    /** Returns the latest batch if it ends before {@code position}. */
     Optional<BatchHeader> findBatchBefore(long position) {
-        return Stream.of(latest, previous)
-                .filter(batch -> batch.lastOffset + 1 == position)
-                .findFirst();
+        return latest.lastOffset + 1 == position ? Optional.of(latest) : Optional.empty();
     }
 }

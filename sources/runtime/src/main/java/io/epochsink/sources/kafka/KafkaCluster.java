@@ -4,7 +4,6 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.epochsink.runtime.DaemonThreads;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,11 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiConsumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +53,8 @@ final class KafkaCluster implements AutoCloseable {
         this.properties = properties;
         this.maxConsumerCount = maxConsumerCount;
         this.admin = new KafkaAdmin(properties.createAdminConfig(bootstrapServers));
-        this.probe = new MetadataProbe(this::createSearchConsumer, admin);
+        this.probe = new MetadataProbe(
+                () -> new BrokerConnections(properties.createConsumerConfig(bootstrapServers), null), admin);
         this.highWatermarks = new EndOffsetRequests(admin::requestHighWatermarks);
         this.stableOffsets = new EndOffsetRequests(admin::requestStableOffsets);
         scheduler.execute(KafkaCluster::loadSnappyLibrary);
@@ -72,19 +68,13 @@ final class KafkaCluster implements AutoCloseable {
         return probe;
     }
 
-    /** Returns a consumer for a short read of one record per poll. The caller closes it. */
-    KafkaConsumer<ByteBuffer, ByteBuffer> createSearchConsumer() {
-        return createSearchConsumer((partition, batches) -> {});
-    }
-
-    KafkaConsumer<ByteBuffer, ByteBuffer> createSearchConsumer(
-            BiConsumer<TopicPartition, FetchedBatches> batchListener) {
+    /** Returns a client for a short read. The caller closes it. */
+    FetchClient createSearchClient() {
         Map<String, Object> config = properties.createConsumerConfig(bootstrapServers);
-        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 1);
         config.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, SEARCH_FETCH_BYTES);
         config.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, PartitionFetcher.MAX_FETCH_BYTES);
-        return BoundedConsumers.createConsumer(config, new ByteBufferDeserializer(), batchListener);
+        return new FetchClient(config, null);
     }
 
     ScheduledExecutorService getScheduler() {
@@ -109,7 +99,7 @@ final class KafkaCluster implements AutoCloseable {
         return MoreExecutors.newSequentialExecutor(scanThreads);
     }
 
-    /** Only the holder of this lock may read with a search consumer, which holds a whole batch. */
+    /** Only the holder of this lock may read with a search client, which holds a whole batch. */
     Lock getSearchLock() {
         return searchLock;
     }

@@ -2,24 +2,10 @@ package io.epochsink.sources.kafka;
 
 import com.google.common.base.Throwables;
 import java.util.stream.Stream;
-import org.apache.kafka.common.InvalidRecordException;
-import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.CorruptRecordException;
 
-/** Classifies and describes the errors of Kafka's clients. */
+/** Describes the errors of Kafka's clients. */
 final class KafkaErrors {
     private KafkaErrors() {}
-
-    /**
-     * Returns whether an error of a poll is caused by the stored records. Every other error is retried: hosted brokers
-     * refuse authentication when they throttle, and tokens and ACLs reach brokers late.
-     */
-    static boolean isCorruption(RuntimeException error) {
-        // The consumer reports an error code that it does not expect as an IllegalStateException.
-        return error instanceof CorruptRecordException
-                || error instanceof InvalidRecordException
-                || !(error instanceof ApiException || error instanceof IllegalStateException);
-    }
 
     static String describeError(String topic, Throwable error) {
         return "Cannot read Kafka topic " + topic + ": " + describeCause(error);

@@ -2,17 +2,17 @@ package io.epochsink.sources.kafka;
 
 import io.epochsink.sources.kafka.FetchedBatches.BatchHeader;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fingerprint that is saved with a partition's offset. Its layout is a stored format.
  *
  * <ul>
- *   <li>Bits 0 to 20: a hash of the last record that the consumer returned.
+ *   <li>Bits 0 to 20: a hash of the last record that was read.
  *   <li>Bits 21 to 52: the leader epoch of the last batch, plus 1; 0 if it is unknown.
  *   <li>Bits 53 to 62: the distance from that record's offset to the saved one; 0 if there is no hash; 1022 if
  *       the hash is of the batch before the saved offset; and 1023 if that batch was not readable, so that the epoch is only an upper bound of its own.
@@ -56,10 +56,14 @@ final class KafkaFingerprints {
 
     /** Returns the fingerprint of {@code offset + 1} from a fetch at {@code offset}, unless that has no batch there. */
     static Optional<Long> encodeOffset(
-            long offset, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Optional<FetchedBatches> batches) {
-        return !records.isEmpty() && records.get(0).offset() == offset
-                ? Optional.of(encodeRecord(records.get(0)))
-                : batches.flatMap(fetched -> fetched.findFirstBatch(offset)).map(KafkaFingerprints::encodeBatch);
+            long offset,
+            @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> firstRecord,
+            @Nullable FetchedBatches batches) {
+        return firstRecord != null && firstRecord.offset() == offset
+                ? Optional.of(encodeRecord(firstRecord))
+                : Optional.ofNullable(batches)
+                        .flatMap(fetched -> fetched.findFirstBatch(offset))
+                        .map(KafkaFingerprints::encodeBatch);
     }
 
     static boolean hasBatchHash(long fingerprint) {
@@ -101,8 +105,9 @@ final class KafkaFingerprints {
     /** Compaction and replication change neither a record's value nor its timestamp. */
     private static long hashRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         CRC32C checksum = new CRC32C();
-        if (record.value() != null) {
-            checksum.update(record.value().duplicate());
+        ByteBuffer value = record.value();
+        if (value != null) {
+            checksum.update(value.array(), value.arrayOffset() + value.position(), value.remaining());
         }
         return (checksum.getValue() + record.timestamp()) & HASH_MASK;
     }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -45,9 +46,11 @@ final class KafkaSource implements Source {
     private final List<PartitionScanner> scanners;
     private final OffsetMirror mirror;
     private final PositionLoader positionLoader;
+    private final CloseForecast closeForecast = new CloseForecast(System.nanoTime());
     private final LatestRound latestRound = new LatestRound();
     private final SliceDiscovery discovery;
     private final Map<Integer, PartitionSlice> slicesByIndex = new ConcurrentHashMap<>();
+    private final Map<Writer, Set<PartitionSlice>> slicesByWriter = new ConcurrentHashMap<>();
     private final AtomicBoolean isMonitorRequested = new AtomicBoolean();
     private final AtomicBoolean isScanRequested = new AtomicBoolean();
     private final AtomicBoolean isClosed = new AtomicBoolean();
@@ -64,6 +67,7 @@ final class KafkaSource implements Source {
         this.cluster = cluster;
         this.formats = formats;
         this.fetchersByTopic = Maps.toMap(options.topics(), topic -> cluster.acquireFetcher(jobName, topic));
+        fetchersByTopic.values().forEach(fetcher -> fetcher.addForecast(closeForecast));
         this.compactionsByTopic = Maps.toMap(
                 options.topics(),
                 topic -> new TopicCompaction(topic, cluster.getAdmin(), cluster.createScanExecutor()));
@@ -83,6 +87,7 @@ final class KafkaSource implements Source {
         if (!latestRound.tryAdvance(assignment.round())) {
             return;
         }
+        closeForecast.startRound(Duration.ofMillis(assignment.spec().getEpochIntervalMs()), System.nanoTime());
         hasJobSlices = !assignment.jobSlices().isEmpty() || !assignment.slices().isEmpty();
         scanners.forEach(scanner -> scanner.setAssignment(assignment));
         for (SliceWriter slice : assignment.slices()) {
@@ -92,6 +97,10 @@ final class KafkaSource implements Source {
             }
             if (previous != null) {
                 previous.stop();
+                slicesByWriter.computeIfPresent(previous.getWriter(), (unused, slices) -> {
+                    slices.remove(previous);
+                    return slices.isEmpty() ? null : slices;
+                });
             }
             PartitionSlice added = new PartitionSlice(
                     writer,
@@ -101,6 +110,9 @@ final class KafkaSource implements Source {
                     topic -> Objects.requireNonNull(compactionsByTopic.get(topic))
                             .mayBeCompacted());
             slicesByIndex.put(slice.getSlice(), added);
+            slicesByWriter
+                    .computeIfAbsent(writer, unused -> ConcurrentHashMap.newKeySet())
+                    .add(added);
             added.checkAcceptedTruncation();
             positionLoader.addSlice(added);
         }
@@ -108,6 +120,11 @@ final class KafkaSource implements Source {
         if (!isMonitorRequested.getAndSet(true)) {
             cluster.getScheduler().execute(this::monitorTopic);
         }
+    }
+
+    @Override
+    public void beforeEpochClose(Writer writer) {
+        closeForecast.recordClose(System.nanoTime());
     }
 
     @Override
@@ -122,8 +139,8 @@ final class KafkaSource implements Source {
 
     @Override
     public Optional<String> findError(Writer writer) {
-        return slicesByIndex.values().stream()
-                .filter(slice -> slice.getWriter().equals(writer) && slice.isActive())
+        return slicesByWriter.getOrDefault(writer, Set.of()).stream()
+                .filter(PartitionSlice::isActive)
                 .flatMap(slice -> slice.findError().stream())
                 .findFirst()
                 .or(() -> scanners.stream()
@@ -149,6 +166,7 @@ final class KafkaSource implements Source {
         discovery.close();
         slicesByIndex.values().forEach(PartitionSlice::stop);
         if (!isClosed.getAndSet(true)) {
+            fetchersByTopic.values().forEach(fetcher -> fetcher.removeForecast(closeForecast));
             fetchersByTopic.forEach((topic, fetcher) -> cluster.releaseFetcher(fetcher, jobName, topic));
         }
         var unused = mirror.sendOffsets();

@@ -12,11 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.ClientResponse;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.consumer.internals.ConsumerNetworkClient;
-import org.apache.kafka.clients.consumer.internals.RequestFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -28,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks every broker of a cluster for its metadata, on a thread of its own. The admin client can neither choose the broker
- * nor return leader epochs, so this uses the connections of a consumer that reads nothing. It is thread-safe.
+ * nor return leader epochs, so this uses connections of its own. It is thread-safe.
  */
 final class MetadataProbe implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MetadataProbe.class);
@@ -40,16 +35,16 @@ final class MetadataProbe implements AutoCloseable {
 
     private record Request(Set<String> topics, CompletableFuture<BrokerViews> result) {}
 
-    private final Supplier<KafkaConsumer<?, ?>> consumerFactory;
+    private final Supplier<BrokerConnections> connectionFactory;
     private final KafkaAdmin admin;
     private final ExecutorService executor =
             Executors.newSingleThreadExecutor(DaemonThreads.createFactory("kafka-probe"));
     private final Map<Integer, Node> brokersById = new HashMap<>();
-    private @Nullable KafkaConsumer<?, ?> consumer;
+    private @Nullable BrokerConnections connections;
     private @Nullable Request queuedRequest;
 
-    MetadataProbe(Supplier<KafkaConsumer<?, ?>> consumerFactory, KafkaAdmin admin) {
-        this.consumerFactory = consumerFactory;
+    MetadataProbe(Supplier<BrokerConnections> connectionFactory, KafkaAdmin admin) {
+        this.connectionFactory = connectionFactory;
         this.admin = admin;
     }
 
@@ -67,8 +62,8 @@ final class MetadataProbe implements AutoCloseable {
     @Override
     public void close() {
         executor.execute(() -> {
-            if (consumer != null) {
-                consumer.close(CloseOptions.timeout(Duration.ZERO));
+            if (connections != null) {
+                connections.close();
             }
         });
         executor.shutdown();
@@ -96,31 +91,40 @@ final class MetadataProbe implements AutoCloseable {
         if (brokersById.isEmpty()) {
             admin.fetchBrokers().forEach(broker -> brokersById.put(broker.id(), broker));
         }
-        if (consumer == null) {
-            consumer = consumerFactory.get();
+        if (connections == null) {
+            connections = connectionFactory.get();
         }
-        ConsumerNetworkClient client = BoundedConsumers.getNetworkClient(consumer);
-        Map<Integer, RequestFuture<ClientResponse>> futures = new HashMap<>();
-        brokersById.forEach((id, broker) -> futures.put(
-                id,
-                client.send(
-                        broker, new MetadataRequest.Builder(topics, /* allowAutoTopicCreation= */ false), TIMEOUT_MS)));
-        Timer timer = Time.SYSTEM.timer(TIMEOUT_MS);
+        Map<Integer, Node> unaskedBrokers = new HashMap<>(brokersById);
+        Map<Integer, Integer> brokerIdsByRequestId = new HashMap<>();
         Map<Integer, MetadataResponse> responses = new HashMap<>();
-        while (!futures.isEmpty()
+        Timer timer = Time.SYSTEM.timer(TIMEOUT_MS);
+        Set<Integer> awaitedIds = new HashSet<>(brokersById.keySet());
+        while (!awaitedIds.isEmpty()
                 && timer.notExpired()
                 && (responses.size() < 2
                         || timer.elapsedMs() < SLOW_BROKER_TIMEOUT.toMillis()
-                        || new BrokerViews(responses).needsAnyBroker(futures.keySet()))) {
-            client.poll(Time.SYSTEM.timer(POLL_TIMEOUT));
-            futures.forEach((id, future) -> {
-                if (future.succeeded()) {
-                    responses.put(id, (MetadataResponse) future.value().responseBody());
+                        || new BrokerViews(responses).needsAnyBroker(awaitedIds))) {
+            for (Node broker : List.copyOf(unaskedBrokers.values())) {
+                if (connections.tryConnect(broker)) {
+                    var request = new MetadataRequest.Builder(topics, /* allowAutoTopicCreation= */ false);
+                    brokerIdsByRequestId.put(connections.sendRequest(broker, request, TIMEOUT_MS), broker.id());
+                    unaskedBrokers.remove(broker.id());
+                }
+            }
+            // A response to the request of an earlier call has an unknown id.
+            connections.pollResponses(POLL_TIMEOUT.toMillis(), response -> {
+                Integer brokerId =
+                        brokerIdsByRequestId.get(response.requestHeader().correlationId());
+                if (brokerId != null && awaitedIds.remove(brokerId) && response.hasResponse()) {
+                    responses.put(brokerId, (MetadataResponse) response.responseBody());
                 }
             });
-            futures.entrySet()
-                    .removeIf(entry -> responses.containsKey(entry.getKey())
-                            || entry.getValue().failed());
+            for (Node broker : List.copyOf(unaskedBrokers.values())) {
+                if (connections.isDisconnected(broker)) {
+                    unaskedBrokers.remove(broker.id());
+                    awaitedIds.remove(broker.id());
+                }
+            }
             timer.update();
         }
         return responses;

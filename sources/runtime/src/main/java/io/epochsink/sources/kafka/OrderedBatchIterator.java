@@ -10,16 +10,16 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
  * Returns the batches of one fetch, and refuses one that overlaps the next or follows a gap above the high watermark.
- * No checksum covers a base offset, and a consumer drops the records below a wrong one as already read.
+ * No checksum covers a base offset, and a reader drops the records below a wrong one as already read.
  *
  * <p>A broker reads the high watermark before the records, so contiguous batches above it are valid.
  */
-final class OrderedBatchIterator implements Iterator<Object> {
-    private final PeekingIterator<?> batches;
+final class OrderedBatchIterator implements Iterator<RecordBatch> {
+    private final PeekingIterator<RecordBatch> batches;
     private long maxBaseOffset;
 
     /** {@code maxBaseOffset} is the response's high watermark, or the fetch offset if that is higher. */
-    OrderedBatchIterator(Iterator<?> batches, long maxBaseOffset) {
+    OrderedBatchIterator(Iterator<? extends RecordBatch> batches, long maxBaseOffset) {
         this.batches = Iterators.peekingIterator(batches);
         this.maxBaseOffset = maxBaseOffset;
     }
@@ -30,8 +30,8 @@ final class OrderedBatchIterator implements Iterator<Object> {
     }
 
     @Override
-    public Object next() {
-        Object next = Objects.requireNonNull(batches.next());
+    public RecordBatch next() {
+        RecordBatch next = Objects.requireNonNull(batches.next());
         if (next instanceof DefaultRecordBatch batch
                 && (batch.baseOffset() > maxBaseOffset
                         || (batches.hasNext()
@@ -40,9 +40,7 @@ final class OrderedBatchIterator implements Iterator<Object> {
             throw new CorruptRecordException(
                     "The batch at offset " + batch.baseOffset() + ", or the one after it, has a damaged base offset");
         }
-        if (next instanceof RecordBatch batch) {
-            maxBaseOffset = Math.max(maxBaseOffset, batch.nextOffset());
-        }
+        maxBaseOffset = Math.max(maxBaseOffset, next.nextOffset());
         return next;
     }
 }

@@ -9,6 +9,7 @@ import io.epochsink.sources.spi.SourceException;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.AppendResult;
 import io.epochsink.writer.Payload;
+import io.epochsink.writer.RecordBatch;
 import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.nio.ByteBuffer;
@@ -43,6 +44,13 @@ final class PartitionSlice {
 
     private static final Duration STABLE_OFFSET_LIFETIME = Duration.ofSeconds(10);
 
+    private static final int MAX_BATCH_BYTES = DecompressionBuffers.CHUNK_BYTES / 2;
+
+    /** An error that does not recur, such as a bit flipped in transit, stops no job. */
+    private static final int MAX_CORRUPTION_COUNT = 3;
+
+    private static final Duration CORRUPTION_WINDOW = Duration.ofMinutes(1);
+
     private record FetchError(String message, long timeNanos) {}
 
     private final Writer writer;
@@ -53,6 +61,8 @@ final class PartitionSlice {
     private final PayloadEncoder payloads;
     private final BooleanSupplier mayBeCompacted;
     private boolean isWaitingForSchema;
+    private int corruptionCount;
+    private long lastCorruptionNanos;
     private volatile boolean isStarted;
     private volatile boolean isStopped;
     private volatile long stableOffsetExpiryNanos = System.nanoTime();
@@ -109,6 +119,16 @@ final class PartitionSlice {
 
     void setFetchError(RuntimeException error) {
         fetchError = new FetchError(KafkaErrors.describeError(partition.topic(), error), System.nanoTime());
+    }
+
+    /** Stops the job if a fetch has been corrupt several times. */
+    void recordCorruption(RuntimeException error) {
+        boolean isRecurring = System.nanoTime() - lastCorruptionNanos < CORRUPTION_WINDOW.toNanos();
+        corruptionCount = isRecurring ? corruptionCount + 1 : 1;
+        lastCorruptionNanos = System.nanoTime();
+        if (corruptionCount >= MAX_CORRUPTION_COUNT) {
+            failJob(new SourceException(KafkaErrors.describeError(partition.topic(), error)));
+        }
     }
 
     /** Returns why the partition cannot be read at present. */
@@ -227,59 +247,112 @@ final class PartitionSlice {
     }
 
     /**
-     * Appends one poll's records of this partition.
+     * Appends one fetch's records of this partition.
      *
-     * @param next the consumer's position, which is past transaction markers and aborted records
-     * @param batches those of the latest fetch that the consumer has opened
+     * @param batch an empty batch, which is empty again afterwards
      * @return false if the slice writer refused a record, or its schema is not known yet
      */
-    boolean appendRecords(
-            List<ConsumerRecord<ByteBuffer, ByteBuffer>> records,
-            OffsetAndMetadata next,
-            Optional<FetchedBatches> batches) {
+    boolean appendRecords(PartitionRecords records, RecordBatch batch) {
+        ConsumerRecord<ByteBuffer, ByteBuffer> record = records.readRecord();
         fetchError = null;
-        batches.ifPresent(truncationCheck::checkFirstBatch);
-        truncationCheck.addMissingHash(records, batches);
-        long startOffset = slice.getNextOffset();
-        long endOffset = startOffset;
+        FetchedBatches batches = records.getOpenedBatches();
+        if (batches != null) {
+            truncationCheck.checkFirstBatch(batches);
+        }
+        truncationCheck.addMissingHash(record, batches);
+        boolean hasRecord = record != null;
+        long endOffset = slice.getNextOffset();
         long fingerprint = truncationCheck.getFingerprint();
-        for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
-            if (record.offset() < startOffset) {
-                truncationCheck.checkRereadRecord(record);
-                continue;
+        isWaitingForSchema = false;
+        try {
+            for (; record != null; record = records.readRecord()) {
+                if (record.offset() < endOffset) {
+                    truncationCheck.checkRereadRecord(record);
+                    records.recycleRecords();
+                    continue;
+                }
+                endOffset = record.offset() + 1;
+                fingerprint = KafkaFingerprints.encodeRecord(record);
+                if (!tryPassGaps(records, batch, record.offset())
+                        || !tryAddRecord(record, fingerprint, batch)
+                        || !tryLimitBatch(records, batch)) {
+                    return false;
+                }
             }
-            if (batches.isPresent() && !tryPassGaps(batches.get(), record.offset())) {
+            if (!tryFlushBatch(batch) || !tryPassGaps(records, batch, records.getNextOffset())) {
                 return false;
             }
-            endOffset = record.offset() + 1;
-            fingerprint = KafkaFingerprints.encodeRecord(record);
-            if (record.value() == null
-                    && options.skipsTombstones()
-                    && BoundedRecordIterator.findSkippedSize(record).isEmpty()) {
-                continue;
-            }
-            Payload payload = record.value() == null
-                    ? rejectMissingValue(record)
-                    : payloads.tryEncodeRecord(PackedHeaders.unpackRecord(record));
-            isWaitingForSchema = payload == null;
-            if (payload == null
-                    || slice.tryAppend(record.offset(), endOffset, fingerprint, payload) != AppendResult.APPENDED) {
+        } finally {
+            // The records before a corrupt one, or one without a schema, are kept.
+            var unused = tryFlushBatch(batch);
+        }
+        if (!tryAdvanceToEnd(records, endOffset, fingerprint)) {
+            return false;
+        }
+        if (records.isAtStableOffset() && hasRecord) {
+            // An open transaction holds the stable offset, so only the high watermark may confirm a partition without
+            // records.
+            slice.markCaughtUp();
+        } else if (records.isAtStableOffset()) {
+            recordStableOffsetReached();
+        }
+        return true;
+    }
+
+    /** Returns false if the schema of {@code record} is not known yet. */
+    private boolean tryAddRecord(ConsumerRecord<ByteBuffer, ByteBuffer> record, long fingerprint, RecordBatch batch) {
+        if (record.value() == null && options.skipsTombstones() && !BatchReader.isSkipped(record)) {
+            return true;
+        }
+        Payload payload = record.value() == null ? rejectMissingValue(record) : payloads.tryEncodeRecord(record);
+        if (payload == null) {
+            isWaitingForSchema = true;
+            return false;
+        }
+        batch.addRecord(record.offset(), record.offset() + 1, fingerprint, payload);
+        return true;
+    }
+
+    /** Appends {@code batch} once it is large, while its bytes are still in the processor's cache. */
+    private boolean tryLimitBatch(PartitionRecords records, RecordBatch batch) {
+        if (records.getRetainedBytes() < MAX_BATCH_BYTES) {
+            return true;
+        }
+        boolean isAppended = tryFlushBatch(batch);
+        records.recycleRecords();
+        return isAppended;
+    }
+
+    /** Empties {@code batch}, and returns whether all of it was appended. */
+    private boolean tryFlushBatch(RecordBatch batch) {
+        try {
+            return !batch.hasRemaining() || slice.tryAppend(batch) == AppendResult.APPENDED;
+        } finally {
+            batch.clear();
+        }
+    }
+
+    /** Passes the markers, aborted records and skipped tombstones that follow the last appended record. */
+    private boolean tryAdvanceToEnd(PartitionRecords records, long endOffset, long endFingerprint) {
+        long position = records.getNextOffset();
+        if (position > slice.getNextOffset()) {
+            Optional<FetchedBatches> batches = Optional.ofNullable(records.getOpenedBatches());
+            // Replicas compact independently, so only a position with a hash of its own batch is valid on all of them.
+            AppendResult result = batches.filter(known -> known.hasBetterPositionThan(position))
+                            .isPresent()
+                    ? slice.tryAdvance(endOffset, endFingerprint)
+                    : slice.tryAdvance(
+                            position,
+                            encodePosition(
+                                    new OffsetAndMetadata(position, records.getLeaderEpoch(), ""),
+                                    endOffset,
+                                    endFingerprint,
+                                    batches));
+            if (result != AppendResult.APPENDED) {
                 return false;
             }
         }
-        if (batches.isPresent() && !tryPassGaps(batches.get(), next.offset())) {
-            return false;
-        }
-        // Replicas compact independently, so only a position with a hash of its own batch is valid on all of them.
-        boolean skipsPosition = batches.filter(known -> known.hasBetterPositionThan(next.offset()))
-                .isPresent();
-        AppendResult result = skipsPosition
-                ? slice.tryAdvance(endOffset, fingerprint)
-                : slice.tryAdvance(next.offset(), encodePosition(next, endOffset, fingerprint, batches));
-        if (result != AppendResult.APPENDED) {
-            return false;
-        }
-        truncationCheck.recordConsumerPosition(next.offset());
+        truncationCheck.recordConsumerPosition(position);
         return true;
     }
 
@@ -298,7 +371,14 @@ final class PartitionSlice {
     }
 
     /** Only compaction leaves gaps between batches, so any other gap is a loss. Returns false if the log is full. */
-    private boolean tryPassGaps(FetchedBatches batches, long offset) {
+    private boolean tryPassGaps(PartitionRecords records, RecordBatch batch, long offset) {
+        FetchedBatches batches = records.getOpenedBatches();
+        if (batches == null || !batches.hasGap()) {
+            return true;
+        }
+        if (!tryFlushBatch(batch)) {
+            return false;
+        }
         for (OffsetGap gap = batches.pollGapBefore(offset); gap != null; gap = batches.pollGapBefore(offset)) {
             long startOffset = Math.max(gap.startOffset(), slice.getNextOffset());
             if (startOffset < gap.endOffset()
@@ -350,9 +430,9 @@ final class PartitionSlice {
     }
 
     private static Payload rejectMissingValue(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        Optional<Integer> size = BoundedRecordIterator.findSkippedSize(record);
-        if (size.isPresent()) {
-            String reason = "The record has " + size.get() + " bytes; the limit is " + Payload.MAX_BYTES;
+        if (BatchReader.isSkipped(record)) {
+            String reason =
+                    "The record has " + record.serializedValueSize() + " bytes; the limit is " + Payload.MAX_BYTES;
             return Payload.ofRejected(DeadLetterReason.OVERSIZED_RECORD, reason, new byte[0], 0, 0);
         }
         byte[] key = copyBytes(record.key());

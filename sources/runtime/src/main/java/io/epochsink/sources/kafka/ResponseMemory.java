@@ -1,13 +1,15 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
-import java.util.Set;
 import org.apache.kafka.common.memory.MemoryPool;
+import org.apache.kafka.common.network.InvalidReceiveException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,46 +97,62 @@ final class ResponseMemory {
         waitingSizes.remove(account);
     }
 
-    /** The memory of one consumer. Only its polling thread uses it. */
+    /** The memory of one client. Only its polling thread uses it. */
     final class Account implements MemoryPool {
         private final long ownBytes;
         private final IdentityHashMap<byte[], Boolean> isSharedByArray = new IdentityHashMap<>();
+        /** Released arrays of the own share, which still count as used. */
+        private final List<byte[]> spareArrays = new ArrayList<>();
+
         private long usedOwnBytes;
         /** The size of the response that last got no memory; 0 if none waits. */
         private int waitingSize;
 
-        private OptionalInt refusedSize = OptionalInt.empty();
+        private boolean isWaiting;
+        private int refusedSize;
 
         private Account(long ownBytes) {
             this.ownBytes = ownBytes;
         }
 
+        /** The selector closes the connection if this throws. */
         @Override
         public @Nullable ByteBuffer tryAllocate(int size) {
             if (size <= MAX_UNCOUNTED_BYTES) {
                 return ByteBuffer.allocate(size);
             }
             if (size > maxResponseBytes) {
-                refusedSize = OptionalInt.of(size);
-                return null;
+                refusedSize = size;
+                throw new InvalidReceiveException(
+                        "A response has " + size + " bytes; the limit is " + maxResponseBytes);
             }
-            boolean isShared = usedOwnBytes + size > ownBytes;
-            if (!isShared) {
-                usedOwnBytes += size;
-            } else if (!tryReserve(this, size)) {
-                waitingSize = size;
-                return null;
+            byte[] array = tryAllocateOwn(size);
+            boolean isShared = array == null;
+            if (array == null) {
+                if (!tryReserve(this, size)) {
+                    waitingSize = size;
+                    isWaiting = true;
+                    return null;
+                }
+                array = new byte[size];
             }
             // The selector then asks again for each connection that still waits.
             waitingSize = 0;
-            byte[] array = new byte[size];
             isSharedByArray.put(array, isShared);
-            return ByteBuffer.wrap(array);
+            return ByteBuffer.wrap(array, 0, size);
         }
 
-        /** A client calls this only for an incomplete response, so {@link #retainArrays} releases all memory. */
+        /** The array of {@code buffer} may be reused at once. */
         @Override
-        public void release(ByteBuffer buffer) {}
+        @SuppressWarnings("ByteBufferBackingArray") // The array only identifies an allocation.
+        public void release(ByteBuffer buffer) {
+            Boolean isShared = isSharedByArray.remove(buffer.array());
+            if (isShared != null && isShared) {
+                releaseShared(buffer.array().length);
+            } else if (isShared != null) {
+                spareArrays.add(buffer.array());
+            }
+        }
 
         @Override
         public long size() {
@@ -149,40 +167,65 @@ final class ResponseMemory {
         /** The selector reads no waiting response while this is true. */
         @Override
         public boolean isOutOfMemory() {
-            return refusedSize.isPresent()
-                    || (waitingSize > 0 && usedOwnBytes + waitingSize > ownBytes && !canReserve(this, waitingSize));
+            return waitingSize > 0
+                    && usedOwnBytes - getSpareBytes() + waitingSize > ownBytes
+                    && !canReserve(this, waitingSize);
         }
 
-        /** Returns whether the account holds no memory, and waits for none. */
-        boolean isUnused() {
-            synchronized (ResponseMemory.this) {
-                return isSharedByArray.isEmpty() && !waitingSizes.containsKey(this);
+        boolean isWaiting() {
+            return isWaiting;
+        }
+
+        /** Takes that no connection has a response without memory. */
+        void stopWaiting() {
+            if (isWaiting) {
+                isWaiting = false;
+                waitingSize = 0;
+                removeWaiter(this);
             }
         }
 
-        /** Returns the size of a response that will never get memory. */
-        OptionalInt getRefusedSize() {
+        /** Returns the size of a response above the limit, since {@link #clearRefusedSize}; 0 if there was none. */
+        int getRefusedSize() {
             return refusedSize;
         }
 
-        /** Releases all but {@code liveArrays}. {@code isWaiting} is whether a connection has a response without memory. */
-        void retainArrays(Set<byte[]> liveArrays, boolean isWaiting) {
-            isSharedByArray.entrySet().removeIf(entry -> {
-                if (liveArrays.contains(entry.getKey())) {
-                    return false;
-                }
-                if (entry.getValue()) {
-                    releaseShared(entry.getKey().length);
+        void clearRefusedSize() {
+            refusedSize = 0;
+        }
+
+        /** Stops counting the arrays that were not released, and never reuses them. */
+        void releaseAll() {
+            stopWaiting();
+            isSharedByArray.forEach((array, isShared) -> {
+                if (isShared) {
+                    releaseShared(array.length);
                 } else {
-                    usedOwnBytes -= entry.getKey().length;
+                    usedOwnBytes -= array.length;
                 }
-                return true;
             });
-            if (!isWaiting) {
-                waitingSize = 0;
-                refusedSize = OptionalInt.empty();
-                removeWaiter(this);
+            isSharedByArray.clear();
+        }
+
+        private byte @Nullable [] tryAllocateOwn(int size) {
+            for (int index = spareArrays.size() - 1; index >= 0; index--) {
+                if (spareArrays.get(index).length >= size) {
+                    return spareArrays.remove(index);
+                }
             }
+            usedOwnBytes -= getSpareBytes();
+            spareArrays.clear();
+            if (usedOwnBytes + size > ownBytes) {
+                return null;
+            }
+            // The margin lets a slightly larger response reuse the array.
+            byte[] array = new byte[Ints.saturatedCast(Math.min(size + size / 4L, ownBytes - usedOwnBytes))];
+            usedOwnBytes += array.length;
+            return array;
+        }
+
+        private long getSpareBytes() {
+            return spareArrays.stream().mapToLong(array -> array.length).sum();
         }
     }
 }

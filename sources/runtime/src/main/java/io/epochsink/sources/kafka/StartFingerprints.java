@@ -6,14 +6,13 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.Timer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,12 +22,12 @@ import org.slf4j.LoggerFactory;
  */
 final class StartFingerprints {
     private static final Logger LOG = LoggerFactory.getLogger(StartFingerprints.class);
-    private static final Duration POLL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
     private final KafkaCluster cluster;
     private final Map<TopicPartition, Long> fingerprints = new HashMap<>();
     private final Map<TopicPartition, Long> unreadOffsets = new HashMap<>();
-    private final Map<TopicPartition, FetchedBatches> fetchedBatches = new HashMap<>();
 
     private StartFingerprints(KafkaCluster cluster) {
         this.cluster = cluster;
@@ -67,32 +66,35 @@ final class StartFingerprints {
     }
 
     private void readHashes() {
-        KafkaConsumer<ByteBuffer, ByteBuffer> consumer = cluster.createSearchConsumer(fetchedBatches::put);
-        try {
-            consumer.assign(Set.copyOf(unreadOffsets.keySet()));
-            unreadOffsets.forEach(consumer::seek);
+        try (FetchClient client = cluster.createSearchClient()) {
+            unreadOffsets.forEach(
+                    (partition, offset) -> client.seek(partition, new OffsetAndMetadata(offset), (records, topicId) -> {
+                        addHash(partition, records);
+                        client.removePartition(partition);
+                    }));
+            Timer timer = Time.SYSTEM.timer(READ_TIMEOUT);
             while (!unreadOffsets.isEmpty()) {
-                ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
-                if (records.nextOffsets().isEmpty()) {
-                    throw new KafkaException("no batch arrived within " + POLL_TIMEOUT.toSeconds() + " s");
+                int unreadCount = unreadOffsets.size();
+                client.pollOrThrow(POLL_TIMEOUT);
+                timer.update();
+                if (unreadOffsets.size() < unreadCount) {
+                    timer.reset(READ_TIMEOUT.toMillis());
+                } else if (timer.isExpired()) {
+                    throw new KafkaException("no batch arrived within " + READ_TIMEOUT.toSeconds() + " s");
                 }
-                records.nextOffsets().keySet().forEach(partition -> addHash(partition, records));
-                consumer.assign(Set.copyOf(unreadOffsets.keySet()));
             }
         } catch (KafkaException e) {
             LOG.warn(
                     "The start offsets of the Kafka partitions {} are stored without a hash: {}",
                     unreadOffsets.keySet(),
                     KafkaErrors.describeCause(e));
-        } finally {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
     }
 
-    private void addHash(TopicPartition partition, ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+    private void addHash(TopicPartition partition, PartitionRecords records) {
+        ConsumerRecord<ByteBuffer, ByteBuffer> firstRecord = records.readRecord();
         long offset = Objects.requireNonNull(unreadOffsets.remove(partition));
-        KafkaFingerprints.encodeOffset(
-                        offset, records.records(partition), Optional.ofNullable(fetchedBatches.get(partition)))
+        KafkaFingerprints.encodeOffset(offset, firstRecord, records.getOpenedBatches())
                 .ifPresent(fingerprint -> fingerprints.put(partition, fingerprint));
     }
 }

@@ -7,13 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -22,7 +18,7 @@ import org.apache.kafka.common.TopicPartition;
  * Finds each partition's first committed data record whose timestamp is not before a time, or else its end.
  *
  * <p>A broker's own search can return a transaction marker or an aborted record, which earlier records may follow. So a
- * {@code read_committed} consumer continues from that offset. A broker also answers -1 if the first segment with a later
+ * {@link FetchClient} continues from that offset. A broker also answers -1 if the first segment with a later
  * time has no retained match, whatever the following segments have. So that answer alone excludes no offset.
  */
 final class TimestampSearch {
@@ -87,15 +83,16 @@ final class TimestampSearch {
     }
 
     private void continueSearch() {
-        KafkaConsumer<ByteBuffer, ByteBuffer> consumer = cluster.createSearchConsumer();
-        try {
-            readRecords(consumer);
+        try (FetchClient client = cluster.createSearchClient()) {
+            searchEnds.keySet().forEach(partition -> seekPartition(client, partition));
+            long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+            while (!searchEnds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+                client.pollOrThrow(POLL_TIMEOUT);
+            }
         } catch (OffsetOutOfRangeException e) {
             // Retention has passed the search, so the next call starts it again.
             offsets.clear();
             throw e;
-        } finally {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
         }
     }
 
@@ -132,31 +129,35 @@ final class TimestampSearch {
         });
     }
 
-    private void readRecords(KafkaConsumer<ByteBuffer, ByteBuffer> consumer) {
-        consumer.assign(Set.copyOf(searchEnds.keySet()));
-        searchEnds.keySet().forEach(partition -> consumer.seek(partition, getOffset(partition)));
-        long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
-        while (!searchEnds.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-            int unfinishedCount = searchEnds.size();
-            ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(POLL_TIMEOUT);
-            records.nextOffsets().forEach((partition, next) -> {
-                Optional<Long> match = records.records(partition).stream()
-                        .filter(record -> record.timestamp() >= timestampMillis)
-                        .map(ConsumerRecord::offset)
-                        .findFirst();
-                long nextOffset = next.offset();
-                if (match.isEmpty() && !records.records(partition).isEmpty()) {
-                    unprovenLogStarts.remove(partition);
-                    nextOffset = Math.max(nextOffset, deferredCandidates.getOrDefault(partition, -1L));
-                }
-                if (nextOffset > next.offset()) {
-                    consumer.seek(partition, nextOffset);
-                }
-                advanceSearch(partition, match.orElse(nextOffset), match.isPresent());
-            });
-            if (searchEnds.size() < unfinishedCount) {
-                consumer.assign(Set.copyOf(searchEnds.keySet()));
+    private void seekPartition(FetchClient client, TopicPartition partition) {
+        client.seek(partition, new OffsetAndMetadata(getOffset(partition)), (records, topicId) -> {
+            searchRecords(partition, records);
+            if (!searchEnds.containsKey(partition)) {
+                client.removePartition(partition);
+            } else if (!records.isExhausted()) {
+                seekPartition(client, partition);
             }
+        });
+    }
+
+    /** Returns at the end of the records or of the search, or where the search skips ahead. */
+    private void searchRecords(TopicPartition partition, PartitionRecords records) {
+        while (searchEnds.containsKey(partition) && getOffset(partition) <= records.getNextOffset()) {
+            ConsumerRecord<ByteBuffer, ByteBuffer> record = records.readRecord();
+            if (record == null) {
+                advanceSearch(partition, records.getNextOffset(), false);
+                return;
+            }
+            if (record.timestamp() >= timestampMillis) {
+                advanceSearch(partition, record.offset(), true);
+            } else {
+                unprovenLogStarts.remove(partition);
+                advanceSearch(
+                        partition,
+                        Math.max(records.getNextOffset(), deferredCandidates.getOrDefault(partition, -1L)),
+                        false);
+            }
+            records.recycleRecords();
         }
     }
 

@@ -3,13 +3,13 @@ package io.epochsink.sources.kafka;
 import io.epochsink.writer.SliceWriter;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides where a consumer starts to read a slice, and verifies that the partition still has what the slice has read.
@@ -102,10 +102,11 @@ final class TruncationCheck {
     }
 
     /** Gives the slice's next offset a hash if it has none, and the fetch starts just before it. The next epoch saves it. */
-    void addMissingHash(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records, Optional<FetchedBatches> batches) {
+    void addMissingHash(
+            @Nullable ConsumerRecord<ByteBuffer, ByteBuffer> firstRecord, @Nullable FetchedBatches batches) {
         long nextOffset = slice.getNextOffset();
         if (unhashedOffset == nextOffset && findHashedOffset().isEmpty()) {
-            KafkaFingerprints.encodeOffset(nextOffset - 1, records, batches).ifPresent(fingerprint -> {
+            KafkaFingerprints.encodeOffset(nextOffset - 1, firstRecord, batches).ifPresent(fingerprint -> {
                 slice.replaceFingerprint(nextOffset, slice.getFingerprint(), fingerprint);
                 acceptedOffset = -1;
             });
@@ -170,8 +171,7 @@ final class TruncationCheck {
      * A restored broker cannot add a record to the batch of the hashed one.
      */
     private boolean mayHaveBeenCompacted(ConsumerRecord<ByteBuffer, ByteBuffer> record) {
-        return (record.key() != null
-                        || BoundedRecordIterator.findSkippedSize(record).isPresent())
+        return (record.key() != null || BatchReader.isSkipped(record))
                 && record.leaderEpoch().orElse(-1) <= findLeaderEpoch().orElse(-1)
                 && (record.offset() <= hashedBatchLastOffset || (hasLeaderChanged && mayBeCompacted.getAsBoolean()));
     }

@@ -33,6 +33,11 @@ public final class PolledSlices implements AutoCloseable {
         /** Appends a bounded batch of records. An exception stops the job. */
         ReadResult readBatch();
 
+        /** Returns false to skip a periodic poll that would find nothing. It can run concurrently with the other methods. */
+        default boolean isPollDue() {
+            return true;
+        }
+
         /** Makes the checks of {@link #readBatch}, but need not append. An exception stops the job. */
         default void checkSource() {}
 
@@ -149,7 +154,7 @@ public final class PolledSlices implements AutoCloseable {
 
         @Override
         public PollResult poll() {
-            return readBatch(false);
+            return reader.isPollDue() ? readBatch(false) : PollResult.IDLE;
         }
 
         void checkSource() {

@@ -11,13 +11,8 @@ import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -113,20 +108,7 @@ class CompactedReplicaTest {
         byte[] bytes = "{}".getBytes(StandardCharsets.UTF_8);
         MemoryRecords batch = MemoryRecords.withIdempotentRecords(
                 offset, Compression.NONE, producerId, (short) 0, 0, 0, new SimpleRecord(0, bytes, bytes));
-        appendBatch(
-                batch.firstBatch(),
-                List.of(new ConsumerRecord<>(
-                        "t",
-                        0,
-                        offset,
-                        0,
-                        TimestampType.CREATE_TIME,
-                        bytes.length,
-                        bytes.length,
-                        ByteBuffer.wrap(bytes),
-                        ByteBuffer.wrap(bytes),
-                        new RecordHeaders(),
-                        Optional.of(0))));
+        appendBatch(batch);
     }
 
     private void fetchEmptiedBatch(long offset, long producerId) {
@@ -144,16 +126,16 @@ class CompactedReplicaTest {
                 0,
                 false,
                 false);
-        appendBatch(MemoryRecords.readableRecords(header.flip()).firstBatch(), List.of());
+        appendBatch(MemoryRecords.readableRecords(header.flip()));
     }
 
-    private void appendBatch(RecordBatch batch, List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
-        OffsetAndMetadata next = new OffsetAndMetadata(batch.nextOffset(), Optional.of(0), "");
-        assertThat(slice.appendRecords(
-                        records,
-                        next,
-                        Optional.of(new FetchedBatches(
-                                batch.baseOffset(), batch, new PartitionData().setLastStableOffset(stableOffset)))))
-                .isTrue();
+    private void appendBatch(MemoryRecords batch) {
+        PartitionData data = new PartitionData().setRecords(batch).setLastStableOffset(stableOffset);
+        try (DecompressionBuffers buffers = new DecompressionBuffers();
+                PartitionRecords records = new PartitionRecords(
+                        slice.getPartition(), batch.firstBatch().baseOffset(), data, buffers)) {
+            assertThat(slice.appendRecords(records, new io.epochsink.writer.RecordBatch()))
+                    .isTrue();
+        }
     }
 }

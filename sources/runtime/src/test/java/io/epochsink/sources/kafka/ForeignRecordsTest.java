@@ -19,6 +19,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -63,6 +65,24 @@ class ForeignRecordsTest extends SingleBrokerTest {
                 fetcher.close(Duration.ofMinutes(1));
                 admin.close(Duration.ZERO);
             }
+        }
+    }
+
+    /** Another process has read from the successor of the leader that this client knows. */
+    @Test
+    void asksNoLeaderOfAnEarlierEpochThanThatOfThePosition() throws Exception {
+        kafka.createTopic(1);
+        TopicPartition partition = new TopicPartition(kafka.topic, 0);
+        try (FetchClient client = new FetchClient(
+                new ClientProperties(Map.of()).createConsumerConfig(broker.getBootstrapServers()), null)) {
+            client.seek(partition, new OffsetAndMetadata(0), (records, topicId) -> {});
+            KafkaFixture.pollUntil(client, () -> client.getBrokerId(partition) >= 0);
+            int metadataVersion = client.getMetadata().updateVersion();
+
+            client.seek(partition, new OffsetAndMetadata(10, Optional.of(1), ""), (records, topicId) -> {});
+            KafkaFixture.pollUntil(client, () -> client.getMetadata().updateVersion() >= metadataVersion + 3);
+
+            assertThat(client.getBrokerId(partition)).isEqualTo(-1);
         }
     }
 

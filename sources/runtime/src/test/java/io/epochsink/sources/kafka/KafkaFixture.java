@@ -1,5 +1,6 @@
 package io.epochsink.sources.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.epochsink.kafkabroker.KafkaBroker;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -55,6 +57,16 @@ final class KafkaFixture implements AutoCloseable {
         return IntStream.range(startId, endId)
                 .mapToObj(id -> "{\"id\":" + id + "}")
                 .toList();
+    }
+
+    static void pollUntil(FetchClient client, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left to poll")
+                    .isPositive();
+            client.pollOrThrow(Duration.ofMillis(20));
+        }
     }
 
     void createTopic(int partitionCount) throws IOException, InterruptedException {

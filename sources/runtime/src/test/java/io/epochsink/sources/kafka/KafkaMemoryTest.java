@@ -1,9 +1,12 @@
 package io.epochsink.sources.kafka;
 
 import static io.epochsink.sources.kafka.KafkaFixture.createValues;
+import static io.epochsink.sources.kafka.KafkaFixture.pollUntil;
 import static io.epochsink.writer.FakeWriter.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochsink.knownissues.KnownIssue;
@@ -16,16 +19,21 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.network.InvalidReceiveException;
 import org.apache.kafka.common.network.KafkaChannel;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +41,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Neither the input nor the number of jobs, present or past, raises the memory of the consumers without a limit. */
 class KafkaMemoryTest extends SingleBrokerTest {
     private static final int MIB = 1 << 20;
+
+    private final List<ConsumerRecord<ByteBuffer, ByteBuffer>> fetchedRecords = new ArrayList<>();
 
     @ParameterizedTest
     @ValueSource(strings = {"none", "gzip"})
@@ -45,14 +55,13 @@ class KafkaMemoryTest extends SingleBrokerTest {
             record.headers().add("origin", "last".getBytes(UTF_8)).add("empty", new byte[0]);
             producer.send(record).get();
         }
-        try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = createConsumer()) {
-            ConsumerRecord<ByteBuffer, ByteBuffer> record =
-                    consumer.poll(Duration.ofMinutes(1)).iterator().next();
+        try (FetchClient client = createClient(null)) {
+            ConsumerRecord<ByteBuffer, ByteBuffer> record = fetchRecord(client);
 
-            assertThat(record.headers().toArray().length).isEqualTo(1);
+            assertThat(record.headers().toArray()).isEmpty();
             assertThat(UTF_8.decode(record.key()) + "=" + UTF_8.decode(record.value()))
                     .isEqualTo("key=value");
-            Headers headers = PackedHeaders.unpackRecord(record).headers();
+            Headers headers = record.headers();
             assertThat(headers.lastHeader("origin").value()).asString(UTF_8).isEqualTo("last");
             assertThat(headers.lastHeader("empty").value()).isEmpty();
             assertThat(headers.lastHeader("x").value()).isNull();
@@ -67,19 +76,18 @@ class KafkaMemoryTest extends SingleBrokerTest {
             kafka.sendValues(producer, 0, "key", List.of("x".repeat(900_000)));
         }
         ResponseMemory memory = new ResponseMemory(MIB / 2, 2 * MIB);
-        ResponseMemory.Account firstAccount = memory.createAccount(0);
-        try (KafkaConsumer<ByteBuffer, ByteBuffer> first = createConsumer();
-                KafkaConsumer<ByteBuffer, ByteBuffer> second = createConsumer()) {
-            BoundedConsumers.limitResponses(first, firstAccount);
-            ResponseMemory.Account secondAccount = memory.createAccount(0);
-            BoundedConsumers.limitResponses(second, secondAccount);
-            assertThat(first.poll(Duration.ofMinutes(1)).count()).isEqualTo(1);
+        ResponseMemory.Account secondAccount = memory.createAccount(0);
+        AtomicBoolean hasSecondWaited = new AtomicBoolean();
+        try (FetchClient first = createClient(memory.createAccount(0));
+                FetchClient second = createClient(secondAccount)) {
+            first.seek(new TopicPartition(kafka.topic, 0), new OffsetAndMetadata(0), (records, topicId) -> {
+                pollUntil(second, () -> secondAccount.isOutOfMemory() || !fetchedRecords.isEmpty());
+                assertThat(fetchedRecords).isEmpty();
+                hasSecondWaited.set(true);
+            });
+            pollUntil(first, hasSecondWaited::get);
 
-            waitUntil(() -> second.poll(Duration.ofMillis(50)).count() > 0 || secondAccount.isOutOfMemory());
-            assertThat(secondAccount.isOutOfMemory()).isTrue();
-
-            BoundedConsumers.releaseResponses(first, firstAccount);
-            assertThat(second.poll(Duration.ofMinutes(1)).count()).isEqualTo(1);
+            assertThat(fetchRecord(second).serializedValueSize()).isEqualTo(900_000);
         }
     }
 
@@ -88,16 +96,65 @@ class KafkaMemoryTest extends SingleBrokerTest {
         ResponseMemory memory = new ResponseMemory(8 * MIB, 16 * MIB);
         ResponseMemory.Account small = memory.createAccount(MIB);
         ResponseMemory.Account large = memory.createAccount(MIB);
-        assertThat(small.tryAllocate(4 * MIB)).isNotNull();
+        ByteBuffer first = requireNonNull(small.tryAllocate(4 * MIB));
         assertThat(large.tryAllocate(8 * MIB)).isNull();
         assertThat(small.tryAllocate(4 * MIB)).isNull();
         assertThat(small.tryAllocate(MIB)).isNotNull();
 
-        small.retainArrays(Set.of(), true);
+        small.release(first);
         assertThat(small.tryAllocate(4 * MIB)).isNull();
         assertThat(large.tryAllocate(8 * MIB)).isNotNull();
-        assertThat(large.tryAllocate(17 * MIB)).isNull();
-        assertThat(large.getRefusedSize()).hasValue(17 * MIB);
+        assertThatThrownBy(() -> large.tryAllocate(17 * MIB)).isInstanceOf(InvalidReceiveException.class);
+        assertThat(large.getRefusedSize()).isEqualTo(17 * MIB);
+    }
+
+    @Test
+    @SuppressWarnings("ByteBufferBackingArray") // The array only identifies an allocation.
+    void releasedArrayIsReusedOrMakesRoomForALargerOne() {
+        ResponseMemory memory = new ResponseMemory(4 * MIB, 16 * MIB);
+        assertThat(memory.createAccount(0).tryAllocate(2 * MIB)).isNotNull();
+        ResponseMemory.Account account = memory.createAccount(2 * MIB);
+        ByteBuffer first = requireNonNull(account.tryAllocate(MIB));
+        assertThat(account.tryAllocate(MIB)).isNull();
+
+        account.release(first);
+        ByteBuffer second = requireNonNull(account.tryAllocate(MIB + 1));
+        assertThat(second.array()).isSameAs(first.array());
+        assertThat(second.remaining()).isEqualTo(MIB + 1);
+
+        account.release(second);
+        assertThat(account.tryAllocate(2 * MIB)).isNotNull();
+    }
+
+    @Test
+    void responseAboveTheLimitFailsOnlyTheTopicThatHasIt() throws Exception {
+        kafka.createTopic(1);
+        kafka.produceValues(0, createValues(0, 1));
+        TopicPartition oversized = new TopicPartition(kafka.topic + "-oversized", 0);
+        broker.createTopic(oversized.topic(), 1, Map.of());
+        try (Producer<String, String> producer = kafka.openProducer(Map.of())) {
+            producer.send(new ProducerRecord<>(oversized.topic(), "x".repeat(900_000)))
+                    .get();
+        }
+        List<KafkaException> errors = new ArrayList<>();
+        try (FetchClient client = createClient(new ResponseMemory(MIB, MIB / 2).createAccount(MIB))) {
+            client.seek(oversized, new OffsetAndMetadata(0), new FetchPosition.Listener() {
+                @Override
+                public void onRecords(PartitionRecords records, Uuid topicId) {
+                    throw new AssertionError("A response above the limit was read");
+                }
+
+                @Override
+                public void onError(KafkaException error, Uuid topicId) {
+                    errors.add(error);
+                }
+            });
+
+            pollUntil(client, () -> errors.size() >= 3 && !fetchedRecords.isEmpty());
+        }
+
+        assertThat(errors).allMatch(error -> String.valueOf(error.getMessage()).contains("raise the heap"));
+        assertThat(fetchedRecords).hasSize(1);
     }
 
     @Test
@@ -144,21 +201,20 @@ class KafkaMemoryTest extends SingleBrokerTest {
         ResponseMemory.Account otherAccount = memory.createAccount(0);
         assertThat(otherAccount.tryAllocate(MIB)).isNotNull();
         ResponseMemory.Account account = memory.createAccount(0);
-        try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = createConsumer()) {
-            BoundedConsumers.limitResponses(consumer, account);
-            waitUntil(() -> consumer.poll(Duration.ofMillis(50)).isEmpty() && account.isOutOfMemory());
-            KafkaChannel channel = BoundedConsumers.getSelector(consumer).channels().stream()
+        try (FetchClient client = createClient(account)) {
+            pollUntil(client, account::isOutOfMemory);
+            KafkaChannel channel = client.getConnections().listChannels().stream()
                     .filter(KafkaChannel::isMuted)
                     .findFirst()
                     .orElseThrow();
 
             // The selector reads a muted channel like this if TLS has buffered bytes.
-            otherAccount.retainArrays(Set.of(), false);
+            otherAccount.releaseAll();
             channel.read();
-            BoundedConsumers.releaseResponses(consumer, account);
+            client.pollOrThrow(Duration.ZERO);
 
             assertThat(channel.isMuted()).isFalse();
-            assertThat(consumer.poll(Duration.ofMinutes(1)).count()).isEqualTo(1);
+            assertThat(fetchRecord(client).serializedValueSize()).isEqualTo(900_000);
         }
     }
 
@@ -192,13 +248,21 @@ class KafkaMemoryTest extends SingleBrokerTest {
                 .count();
     }
 
-    private KafkaConsumer<ByteBuffer, ByteBuffer> createConsumer() {
-        KafkaConsumer<ByteBuffer, ByteBuffer> consumer = BoundedConsumers.createConsumer(
-                new ClientProperties(Map.of()).createConsumerConfig(broker.getBootstrapServers()),
-                new ByteBufferDeserializer());
-        TopicPartition partition = new TopicPartition(kafka.topic, 0);
-        consumer.assign(List.of(partition));
-        consumer.seek(partition, 0);
-        return consumer;
+    /** The client reads partition 0 into {@link #fetchedRecords}. */
+    private FetchClient createClient(ResponseMemory.@Nullable Account memory) {
+        FetchClient client = new FetchClient(
+                new ClientProperties(Map.of()).createConsumerConfig(broker.getBootstrapServers()), memory);
+        client.seek(
+                new TopicPartition(kafka.topic, 0),
+                new OffsetAndMetadata(0),
+                (records, topicId) -> Stream.generate(records::readRecord)
+                        .takeWhile(Objects::nonNull)
+                        .forEach(fetchedRecords::add));
+        return client;
+    }
+
+    private ConsumerRecord<ByteBuffer, ByteBuffer> fetchRecord(FetchClient client) {
+        pollUntil(client, () -> !fetchedRecords.isEmpty());
+        return fetchedRecords.get(0);
     }
 }

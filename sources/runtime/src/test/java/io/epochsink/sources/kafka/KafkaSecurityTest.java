@@ -5,6 +5,7 @@ import static io.epochsink.writer.FakeWriter.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.kafkabroker.BrokerCertificate;
 import io.epochsink.kafkabroker.KafkaBroker;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
@@ -12,6 +13,7 @@ import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -26,44 +28,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** The source against a listener that requires TLS and SASL. */
 class KafkaSecurityTest {
     private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
-    private static final String KEY_STORE_PASSWORD = "store-password";
     private static KafkaBroker broker;
-    private static String keyStore;
+    private static BrokerCertificate certificate;
 
     private final FakeWriter writer = new FakeWriter();
 
     @BeforeAll
     static void startBroker(@TempDir Path directory) throws Exception {
-        keyStore = directory.resolve("broker.p12").toString();
-        Process keytool = new ProcessBuilder(
-                        Path.of(System.getProperty("java.home"), "bin", "keytool")
-                                .toString(),
-                        "-genkeypair",
-                        "-keyalg",
-                        "EC",
-                        "-dname",
-                        "CN=broker",
-                        "-ext",
-                        "SAN=IP:127.0.0.1",
-                        "-keystore",
-                        keyStore,
-                        "-storepass",
-                        KEY_STORE_PASSWORD)
-                .start();
-        assertThat(keytool.waitFor()).isZero();
-        broker = KafkaBroker.start(
-                directory,
-                Map.of(
-                        "listener.security.protocol.map",
-                        "PLAINTEXT:PLAINTEXT,SECURE:SASL_SSL,CONTROLLER:PLAINTEXT",
-                        "sasl.enabled.mechanisms",
-                        "PLAIN",
-                        "listener.name.secure.plain.sasl.jaas.config",
-                        LOGIN_MODULE + "user_sink=\"right-password\";",
-                        "ssl.keystore.location",
-                        keyStore,
-                        "ssl.keystore.password",
-                        KEY_STORE_PASSWORD));
+        certificate = BrokerCertificate.createCertificate(directory);
+        Map<String, String> settings = new HashMap<>(certificate.getBrokerSettings("SASL_SSL"));
+        settings.put("sasl.enabled.mechanisms", "PLAIN");
+        settings.put("listener.name.secure.plain.sasl.jaas.config", LOGIN_MODULE + "user_sink=\"right-password\";");
+        broker = KafkaBroker.start(directory, settings);
     }
 
     @AfterAll
@@ -166,20 +142,10 @@ class KafkaSecurityTest {
     }
 
     private static KafkaFixture createFixtureWithJaas(String jaasConfig) {
-        return new KafkaFixture(
-                broker,
-                Map.of(
-                        "bootstrap.servers",
-                        broker.getSecureBootstrapServers(),
-                        "security.protocol",
-                        "SASL_SSL",
-                        "sasl.mechanism",
-                        "PLAIN",
-                        "sasl.jaas.config",
-                        jaasConfig,
-                        "ssl.truststore.location",
-                        keyStore,
-                        "ssl.truststore.password",
-                        KEY_STORE_PASSWORD));
+        Map<String, String> settings = new HashMap<>(certificate.getClientSettings("SASL_SSL"));
+        settings.put("bootstrap.servers", broker.getSecureBootstrapServers());
+        settings.put("sasl.mechanism", "PLAIN");
+        settings.put("sasl.jaas.config", jaasConfig);
+        return new KafkaFixture(broker, settings);
     }
 }

@@ -21,11 +21,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.ConsumerInterceptor;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -289,45 +285,29 @@ class KafkaSourceTest extends SingleBrokerTest {
     }
 
     @Test
-    void pollHoldsOnlyAFewRecordsThatCompressWell() throws Exception {
+    void appendsEachLargeRecordBeforeItDecompressesTheNext() throws Exception {
         kafka.createTopic(1);
         List<String> values = Collections.nCopies(60, "x".repeat(900_000));
         kafka.produceValues(0, values);
-        try (KafkaFixture measured = new KafkaFixture(
+        FakeSliceWriter slice = readTopic(kafka.openSource(), 1).get(0);
+
+        waitUntil(() -> slice.getNextOffset() == values.size());
+        assertThat(slice.getTexts().equals(values)).isTrue();
+        assertThat(slice.getMaxBatchRecordCount()).isEqualTo(1);
+    }
+
+    /** An interceptor can change records, so a job must not run without one that is configured. */
+    @Test
+    void refusesAnInterceptor() {
+        try (KafkaFixture intercepted = new KafkaFixture(
                 broker,
                 Map.of(
                         "bootstrap.servers",
                         broker.getBootstrapServers(),
                         "interceptor.classes",
-                        PollCounter.class.getName()))) {
-            Source source = measured.openSource("parcels", KafkaFixture.parseOptions(kafka.topic, ""));
-            FakeSliceWriter slice = readTopic(source, 1).get(0);
-
-            waitUntil(() -> slice.getNextOffset() == values.size());
-            assertThat(slice.getTexts().equals(values)).isTrue();
-            // The fixture's budget leaves 6 MiB for a poll, which ends with the record that exceeds them.
-            assertThat(PollCounter.MAX_RECORD_COUNT.get()).isEqualTo(7);
+                        "example.Decryptor"))) {
+            assertThatThrownBy(intercepted::openSource).hasMessageContaining("interceptor.classes=example.Decryptor");
         }
-    }
-
-    /** Measures the polls of the source's consumer. */
-    public static final class PollCounter implements ConsumerInterceptor<Object, Object> {
-        static final AtomicInteger MAX_RECORD_COUNT = new AtomicInteger();
-
-        @Override
-        public ConsumerRecords<Object, Object> onConsume(ConsumerRecords<Object, Object> records) {
-            MAX_RECORD_COUNT.accumulateAndGet(records.count(), Math::max);
-            return records;
-        }
-
-        @Override
-        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
-
-        @Override
-        public void configure(Map<String, ?> config) {}
-
-        @Override
-        public void close() {}
     }
 
     @Test

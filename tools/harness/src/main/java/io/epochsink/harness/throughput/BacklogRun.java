@@ -28,7 +28,12 @@ final class BacklogRun {
 
     private BacklogRun() {}
 
-    static Result saveBacklog(Path directory, ObjectNode sourceSection, ExtraColumns extraColumns, long eventCount)
+    static Result saveBacklog(
+            Path directory,
+            ObjectNode sourceSection,
+            ExtraColumns extraColumns,
+            long eventCount,
+            List<String> writerArguments)
             throws IOException {
         var options = new ClusterOptions(
                 directory,
@@ -37,7 +42,7 @@ final class BacklogRun {
                 Map.of(Backlog.JOB_NAME, WRITER_COUNT),
                 ClusterOptions.Placement.SPREAD,
                 Map.of(),
-                Map.of(),
+                Map.of(Role.WRITER, writerArguments),
                 /* recordsHistory= */ false,
                 /* proxied= */ false,
                 /* servesStatusPage= */ false);

@@ -4,15 +4,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Preconditions;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.epochsink.kafkabroker.BrokerCertificate;
 import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.kafkabroker.KafkaBroker;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,6 +65,9 @@ public final class BenchSourcesCommand implements Callable<Integer> {
             description = "Columns of mixed types besides the generator's ten. The generator source leaves them null.")
     private int extraColumnCount;
 
+    @Option(names = "--kafka-tls", description = "The writer reads from Kafka over TLS.")
+    private boolean usesKafkaTls;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Preconditions.checkArgument(
@@ -88,7 +94,10 @@ public final class BenchSourcesCommand implements Callable<Integer> {
                 new Backlog(recordBytes, tailFactor, extraColumns, (long) (backlogMib / meanBytes * (1 << 20)));
         long eventCount = backlog.countEvents();
         boolean usesKafka = type != SourceType.GENERATOR && type != SourceType.JSONL;
-        try (KafkaBroker broker = usesKafka ? KafkaBroker.start(directory.resolve("kafka"), Map.of()) : null;
+        BrokerCertificate certificate =
+                usesKafka && usesKafkaTls ? BrokerCertificate.createCertificate(directory) : null;
+        Map<String, String> brokerSettings = certificate == null ? Map.of() : certificate.getBrokerSettings("SSL");
+        try (KafkaBroker broker = usesKafka ? KafkaBroker.start(directory.resolve("kafka"), brokerSettings) : null;
                 FakeRegistry registry = new FakeRegistry(false)) {
             ObjectNode section = switch (type) {
                 case GENERATOR -> backlog.getGeneratorSection();
@@ -109,7 +118,13 @@ public final class BenchSourcesCommand implements Callable<Integer> {
                             BinaryEvents.PROTOBUF_SCHEMA,
                             BinaryEvents::encodeProtobuf);
             };
-            BacklogRun.Result result = BacklogRun.saveBacklog(directory, section, extraColumns, eventCount);
+            List<String> writerArguments = List.of();
+            if (certificate != null) {
+                section.put("bootstrap_servers", Objects.requireNonNull(broker).getSecureBootstrapServers());
+                writerArguments = List.of("--kafka-properties=" + writeTlsProperties(directory, certificate));
+            }
+            BacklogRun.Result result =
+                    BacklogRun.saveBacklog(directory, section, extraColumns, eventCount, writerArguments);
             double eventsPerCpuSecond =
                     1e9 * eventCount / result.writerCpuTime().toNanos();
             System.out.printf(
@@ -123,5 +138,15 @@ public final class BenchSourcesCommand implements Callable<Integer> {
                     1e9 * eventCount / result.elapsedTime().toNanos());
         }
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+
+    private static Path writeTlsProperties(Path directory, BrokerCertificate certificate) throws IOException {
+        Path file = directory.resolve("kafka.properties");
+        Properties properties = new Properties();
+        properties.putAll(certificate.getClientSettings("SSL"));
+        try (Writer output = Files.newBufferedWriter(file)) {
+            properties.store(output, null);
+        }
+        return file;
     }
 }

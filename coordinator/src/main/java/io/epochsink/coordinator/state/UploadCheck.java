@@ -1,0 +1,57 @@
+package io.epochsink.coordinator.state;
+
+import io.epochsink.runtime.Alarm;
+import io.epochsink.runtime.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Decides, by this node's own uploads, whether a process that waits for object storage is at fault. It probes only while it
+ * is asked, and one probe at a time.
+ */
+public final class UploadCheck {
+    /** A probe that takes longer counts as failed. */
+    private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
+
+    /** After an outage, a process first waits for the timeout of its request and for its backoff. */
+    private static final Duration RECOVERY_PERIOD = Duration.ofSeconds(12);
+
+    private final EventLoop loop;
+    private final Alarm alarm;
+
+    private boolean isProbing;
+    private long probeStartNanos;
+    private long successNanos;
+    private long failureNanos;
+
+    public UploadCheck(EventLoop loop, Alarm alarm) {
+        this.loop = loop;
+        this.alarm = alarm;
+
+        failureNanos = loop.getNanoTime() - RECOVERY_PERIOD.toNanos();
+        successNanos = failureNanos;
+        probeStartNanos = failureNanos;
+    }
+
+    /** Returns whether a probe has just succeeded, and none has failed recently. The alarm runs when that can change. */
+    public boolean checkStoreWritable(Supplier<CompletableFuture<Void>> probe) {
+        if (!isProbing && alarm.checkOrArmTimeout(probeStartNanos, PROBE_INTERVAL)) {
+            isProbing = true;
+            probeStartNanos = loop.getNanoTime();
+            loop.whenComplete(probe.get(), uploaded -> finishProbe(true), error -> finishProbe(false));
+        }
+        return loop.getElapsed(successNanos).compareTo(PROBE_INTERVAL) <= 0
+                && successNanos - failureNanos >= RECOVERY_PERIOD.toNanos();
+    }
+
+    private void finishProbe(boolean hasSucceeded) {
+        isProbing = false;
+        if (hasSucceeded && loop.getElapsed(probeStartNanos).compareTo(PROBE_INTERVAL) < 0) {
+            successNanos = loop.getNanoTime();
+        } else {
+            failureNanos = loop.getNanoTime();
+        }
+        alarm.wakeNow();
+    }
+}

@@ -1,0 +1,87 @@
+package io.epochsink.coordinator.state;
+
+import static io.epochsink.coordinator.state.ClusterTransitions.newRecord;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.RoundStatus;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BatchTransitionTest {
+    private static final int JOB_COUNT = 4;
+    private static final RoundId ROUND =
+            RoundId.newBuilder().setClusterUuid("cluster").setTerm(1).build();
+
+    @Test
+    void batchHasTheResultsAndTheStateOfSingleRecords() {
+        int committedCount = 0;
+        for (int seed = 0; seed < 100; seed++) {
+            Random random = new Random(seed);
+            ClusterState expected = createState();
+            BatchTransition batch = new BatchTransition(expected);
+            for (int index = 0; index < 200; index++) {
+                LogRecord record = drawRecord(expected, random);
+                Transition transition = ClusterTransitions.applyRecord(expected, record);
+                expected = transition.state();
+                assertThat(batch.applyRecord(record)).isEqualTo(transition.result());
+            }
+            assertThat(batch.buildState()).isEqualTo(expected);
+            committedCount +=
+                    (int) expected.getJobsOrThrow("job0").getCommitted().getEpoch();
+        }
+        assertThat(committedCount).isGreaterThan(100);
+    }
+
+    /** Some records name an unknown job, an ended term or a wrong epoch. */
+    private static LogRecord drawRecord(ClusterState state, Random random) {
+        String name = "job" + random.nextInt(JOB_COUNT + 1);
+        JobState job = state.getJobsOrDefault(name, JobState.getDefaultInstance());
+        LogRecord.Builder record = newRecord();
+        int kind = random.nextInt(100);
+        if (kind == 0) {
+            record.getAlterJobBuilder().setJob(name).setPaused(true);
+        } else if (kind < 50) {
+            record.getCoordinatorRecordBuilder()
+                    .setJob(name)
+                    .setRound(ROUND)
+                    .getPrepareEpochBuilder()
+                    .getCheckpointBuilder()
+                    .setEpoch(Jobs.getLastPrepared(job).getEpoch() + (kind < 45 ? 1 : 2));
+        } else {
+            record.getCommitterRecordBuilder()
+                    .setTable("table")
+                    .setTerm(kind < 95 ? 1 : 2)
+                    .addUpdatesBuilder()
+                    .setJob(name)
+                    .setJobUuid(name)
+                    .getCommitEpochBuilder()
+                    .setEpoch(job.getCommitted().getEpoch() + 1);
+        }
+        return record.build();
+    }
+
+    private static ClusterState createState() {
+        Ownership owner = Ownership.newBuilder().setTerm(1).build();
+        ClusterState.Builder state = ClusterTransitions.INITIAL_STATE.toBuilder()
+                .setClusterUuid("cluster")
+                .setLastTerm(1)
+                .putTables("table", owner);
+        for (int index = 0; index < JOB_COUNT; index++) {
+            String name = "job" + index;
+            JobState.Builder job = JobState.newBuilder()
+                    .setUuid(name)
+                    .setOwner(owner)
+                    .setAdopted(true)
+                    .setRound(ROUND)
+                    .setRoundStatus(RoundStatus.ROUND_STATUS_ASSIGNED);
+            job.getSpecBuilder().setName(name).setTable("table");
+            state.putJobs(name, job.build());
+        }
+        return state.build();
+    }
+}

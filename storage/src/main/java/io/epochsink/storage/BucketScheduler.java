@@ -1,0 +1,73 @@
+package io.epochsink.storage;
+
+import io.epochsink.runtime.EventRate;
+import io.epochsink.runtime.ThrottledQueue;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Starts the uploads of one process to one bucket, at the rate that the bucket accepts while it throttles. Thread-safe. */
+final class BucketScheduler {
+    private static final ThrottledQueue.Settings SETTINGS =
+            new ThrottledQueue.Settings(10, 1, 1.02, Duration.ofSeconds(3), Duration.ofMillis(250));
+
+    /** The requests of an owner whose uploads are all refused follow those that are submitted up to this much later. */
+    private static final Duration REFUSED_OWNER_DELAY = Duration.ofSeconds(10);
+
+    /** The refusals since each owner's last accepted request. An upload retains its owner. */
+    private final Map<Object, Integer> refusalCountsByOwner = new WeakHashMap<>();
+
+    private final ScheduledExecutorService timer;
+    private final EventRate acceptedRate = new EventRate();
+    private final ThrottledQueue<Runnable> queue = new ThrottledQueue<>(SETTINGS, acceptedRate::getEventsPerSecond);
+    private boolean isPollScheduled;
+
+    BucketScheduler(ScheduledExecutorService timer) {
+        this.timer = timer;
+    }
+
+    synchronized boolean isLimited() {
+        return queue.isLimited(System.nanoTime());
+    }
+
+    /** Runs {@code request}, which must not block, before those with a higher {@code priorityNanos}. */
+    void submitRequest(Object owner, long priorityNanos, Runnable request) {
+        synchronized (this) {
+            // The uploads to a refused prefix are the oldest, and would otherwise take every permit.
+            boolean isRefused = refusalCountsByOwner.getOrDefault(owner, 0) >= ThrottledQueue.MAX_REFUSAL_COUNT;
+            queue.addRequest(isRefused ? System.nanoTime() + REFUSED_OWNER_DELAY.toNanos() : priorityNanos, request);
+        }
+        releaseRequests(false);
+    }
+
+    synchronized void recordAcceptance(Object owner) {
+        refusalCountsByOwner.remove(owner);
+        acceptedRate.recordEvent(System.nanoTime());
+        queue.recordAcceptance();
+    }
+
+    synchronized void recordRefusal(Object owner) {
+        refusalCountsByOwner.merge(owner, 1, Integer::sum);
+        queue.recordRefusal(System.nanoTime());
+    }
+
+    private void releaseRequests(boolean isScheduledPoll) {
+        List<Runnable> released;
+        synchronized (this) {
+            long nowNanos = System.nanoTime();
+            released = queue.pollRequests(nowNanos);
+            isPollScheduled &= !isScheduledPoll;
+            if (!queue.isEmpty() && !isPollScheduled) {
+                isPollScheduled = true;
+                var unused = timer.schedule(
+                        () -> releaseRequests(true),
+                        queue.getPollDelay(nowNanos).toNanos(),
+                        TimeUnit.NANOSECONDS);
+            }
+        }
+        released.forEach(Runnable::run);
+    }
+}

@@ -12,7 +12,7 @@ public final class Limits {
 
     public static final int PROTOCOL_VERSION = 1;
     /** The {@code Hello.feature_version} of this release's writers. */
-    public static final int WRITER_FEATURE_VERSION = 5;
+    public static final int WRITER_FEATURE_VERSION = 6;
 
     /** The {@code Hello.library} of the Java writer library. */
     public static final String JAVA_LIBRARY = "epochsink-java";

@@ -63,8 +63,10 @@ final class LivenessPolicy {
      * at it. Registrations of earlier releases must expire first.
      */
     Optional<LogRecord> decideFormatUpgrade(ClusterState state) {
-        int version =
-                detector.isSupportedByAllMembers(FormatVersions.LATEST) ? FormatVersions.LATEST : Releases.MIN_VERSION;
+        int version = FormatVersions.LATEST;
+        while (version > Releases.MIN_VERSION && !detector.isSupportedByAllMembers(version)) {
+            version--;
+        }
         return !FormatVersions.hasVersion(state, version)
                         && detector.isInContact()
                         && FormatVersions.listNodesBelow(state, version).isEmpty()
@@ -125,7 +127,7 @@ final class LivenessPolicy {
                 records.add(createExpiry(node));
             });
             boolean isSlow = detector.isSlow(node.getIncarnation());
-            if (isSlow != node.getIsSlow() && FormatVersions.hasVersion(state, 5)) {
+            if (isSlow != node.getIsSlow() && FormatVersions.hasVersion(state, 6)) {
                 LOG.warn(
                         "Node {} {}",
                         node.getId(),

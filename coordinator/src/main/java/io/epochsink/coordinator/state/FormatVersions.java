@@ -19,7 +19,7 @@ import java.util.Optional;
  */
 public final class FormatVersions {
     /** The highest version of {@link ClusterState} that this release supports. */
-    public static final int LATEST = 5;
+    public static final int LATEST = 6;
 
     /** The state before the first record of a Raft log. */
     public static final ClusterState EMPTY_LOG_STATE =

@@ -72,7 +72,7 @@ class LivenessPolicyTest {
 
     @Test
     void slowNodeGivesUpItsJobsUntilItHasRecovered() {
-        state = state.toBuilder().setFormatVersion(5).build();
+        state = state.toBuilder().setFormatVersion(6).build();
         IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
         assertThat(listOwnerIds()).contains("b");
 
@@ -90,8 +90,20 @@ class LivenessPolicyTest {
     }
 
     @Test
-    void slowNodeTakesTheJobsOfDrainingNodes() {
+    void slowNodeKeepsItsJobsBesideRelease050() {
         state = state.toBuilder().setFormatVersion(5).build();
+        IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
+
+        pausedFractions.put("b", 0.7f);
+        runTicks(10_000);
+
+        assertThat(records).noneMatch(LogRecord::hasSetNodeSpeed);
+        assertThat(listOwnerIds()).contains("b");
+    }
+
+    @Test
+    void slowNodeTakesTheJobsOfDrainingNodes() {
+        state = state.toBuilder().setFormatVersion(6).build();
         IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
         pausedFractions.put("b", 0.7f);
         runTicks(5_000);

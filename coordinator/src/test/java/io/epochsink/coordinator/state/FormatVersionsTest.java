@@ -73,9 +73,9 @@ class FormatVersionsTest {
         assertThat(FormatVersions.findValidationError(state, record.build())).isEmpty();
     }
 
-    /** The fixtures list the fields of releases 0.2.0 to 0.4.0, and never change. */
+    /** The fixtures list the fields of releases 0.2.0 to 0.5.0, and never change. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3, 4})
+    @ValueSource(ints = {2, 3, 4, 5})
     void everyFieldThatAReleaseLacksDeclaresALaterStateVersion(int version) throws IOException {
         Stream<String> fields = Stream.of(LogRecord.getDescriptor(), ClusterState.getDescriptor())
                 .flatMap(root -> VersionedFields.findReachableTypes(root, version).stream())

@@ -46,7 +46,6 @@ load:
   extra_columns: 0
   wrong_clock_fraction: 0
   new_key_fraction: 0
-  resend_fraction: 0
   noisy_bursts: []
 store:
   mode: independent

@@ -49,8 +49,6 @@ public final class JobFile {
             "epoch_interval",
             "idle_epoch_interval",
             "source",
-            "filter",
-            "deduplicate",
             "on_bad_record",
             "on_unknown_field",
             "timestamp_unit",
@@ -134,7 +132,6 @@ public final class JobFile {
         find("truncate_timestamps")
                 .ifPresent(value -> spec.setTruncateTimestamps(value.parseText(JobFile::parseBoolean)));
         readSource(spec, defaultStartTime);
-        SelectionKeys.readKeys(entries, spec);
         find("repeats_input_of")
                 .map(YamlValue::asList)
                 .orElse(List.of())
@@ -218,12 +215,12 @@ public final class JobFile {
 
     /** Requires that {@link #buildSpec} has accepted the file. */
     List<DeclaredMapping> listMappings() {
-        return DeclaredMapping.parseMappings(SelectionKeys.removeComputedMappings(getRequired("source")));
+        return DeclaredMapping.parseMappings(getRequired("source").toJson());
     }
 
     private void readSource(JobSpec.Builder spec, Instant defaultStartTime) {
         YamlValue source = getRequired("source");
-        JsonNode section = SelectionKeys.removeComputedMappings(source);
+        JsonNode section = source.toJson();
         try {
             spec.setSource(SourceSpecs.resolveSpec(section, defaults.getBaseDirectory(source), defaultStartTime));
         } catch (IllegalArgumentException error) {

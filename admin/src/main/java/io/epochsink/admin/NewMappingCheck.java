@@ -99,7 +99,7 @@ final class NewMappingCheck {
         if (mapping.isExpression()) {
             throw new AdminException(
                     Status.Code.FAILED_PRECONDITION,
-                    "source.mapping.%s is %s, but a mapping is a path and not an expression unless it is written {expression: TEXT}; to name a key with such characters, put it in double quotes, as in value.\"unit price\""
+                    "source.mapping.%s is %s, but a mapping is a path and not an expression; to name a key with such characters, put it in double quotes, as in value.\"unit price\""
                             .formatted(mapping.column(), mapping.text()));
         }
     }

@@ -168,12 +168,6 @@ final class StatusText {
                                 job.getSavedEpoch(),
                                 formatCount(job.getSavedRowCount()),
                                 formatCount(job.getDeadLetterCount())));
-        if (job.hasFilteredCount()) {
-            table.addRow("Filtered records", formatCount(job.getFilteredCount()));
-        }
-        if (job.hasDuplicateCount()) {
-            table.addRow("Duplicates", formatCount(job.getDuplicateCount()));
-        }
         if (job.getDeadLetterCount() > 0) {
             table.addRow("Open dead letters", formatOpenDeadLetters(job));
         }

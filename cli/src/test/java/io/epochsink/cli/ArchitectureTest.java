@@ -50,11 +50,9 @@ class ArchitectureTest {
             coordinator.server  | coordinator table compaction storage monitoring sources.options
             writer              | storage parquet
             writer.record       | storage parquet
-            writer.deduplication | writer.record
-            writer.expression   | writer.record storage
-            writer.staging      | writer.expression writer.deduplication writer.record storage parquet
+            writer.staging      | writer.record storage parquet
             writer.log          | writer.record writer.staging
-            writer.session      | writer.log writer.staging writer.deduplication writer.record
+            writer.session      | writer.log writer.staging writer.record
             writer.transport    | writer.session
             sources             | writer storage monitoring
             sources.options     | ''

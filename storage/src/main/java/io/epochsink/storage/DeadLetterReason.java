@@ -24,10 +24,6 @@ public enum DeadLetterReason {
     OVERSIZED_RECORD("the (record|line) has \\d+ bytes; the limit"),
     TOMBSTONE("the record is a tombstone"),
     LOST_OFFSETS("Kafka partition \\S+ lost offsets"),
-    /** A column of the deduplication key is null. */
-    NULL_KEY(null),
-    /** The job's filter, or the expression of a column, cannot be evaluated for the record. */
-    EXPRESSION_ERROR(null),
     /** A value does not fit its column, or a required value is missing. Also any reason that has no other type. */
     INVALID_VALUE(null);
 

@@ -257,9 +257,7 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     public CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch) {
         return calls.submitAction(() -> {
             Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
-            long floorEpoch = Math.max(firstEpoch, ledger.readFloor());
-            ledger.writeFloor(floorEpoch);
-            ledger.trimKeyFiles(Ledger.createReference(watermark.epoch(), watermark.digest()), floorEpoch);
+            ledger.writeFloor(Math.max(firstEpoch, ledger.readFloor()));
         });
     }
 

@@ -13,7 +13,6 @@ import io.epochsink.table.catalog.CatalogException;
 import io.epochsink.table.catalog.CatalogTable;
 import io.epochsink.table.definition.CopiedWatermarks;
 import io.epochsink.table.definition.EventTimeColumn;
-import io.epochsink.table.definition.SelectionColumns;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
@@ -57,7 +56,6 @@ final class TableCreator {
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
         EventTimeColumn.resolveName(job, table);
-        SelectionColumns.checkColumns(job, table);
         ObjectStorage tableStorage =
                 storage.withProperties(loaded.storageConfig().getValidProperties(job.getTable()));
         LedgerLocationCheck.checkLocation(catalog, tableStorage, table);

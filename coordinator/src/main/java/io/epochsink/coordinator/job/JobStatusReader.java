@@ -38,12 +38,6 @@ public final class JobStatusReader {
                 .setSavedEpoch(committed.getEpoch())
                 .setSavedRowCount(committed.getTotalRowCount() - job.getLostRowCount())
                 .setDeadLetterCount(committed.getTotalDeadLetterCount());
-        if (job.getSpec().getExpressions().hasFilter() || committed.getTotalFilteredCount() > 0) {
-            status.setFilteredCount(committed.getTotalFilteredCount());
-        }
-        if (job.getSpec().hasDeduplication() || committed.getTotalDuplicateCount() > 0) {
-            status.setDuplicateCount(committed.getTotalDuplicateCount());
-        }
         if (Jobs.isFailed(job)) {
             Blockers.appendBlocker(status, BlockerCause.STOPPED.createBlocker(job.getFailure()));
         }

@@ -32,7 +32,6 @@ import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterStatus;
-import io.epochsink.table.api.KeyHistories;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -249,9 +248,6 @@ public final class RunningRound implements Phase {
                 .setSpec(alignedJob.getSpec())
                 .setLayout(alignedJob.getLayout())
                 .addAllSlices(alignedJob.getSlicesList());
-        if (alignedJob.getSpec().hasDeduplication()) {
-            align.setKeyDirectory(KeyHistories.getDirectory(alignedJob, alignedJob.getCommitted()));
-        }
         members.forEach(member -> align.addAssignments(member.createAssignment()));
         stream.send(context.newMessage().setAlign(align).build());
     }

@@ -64,14 +64,6 @@ final class StatusGauges implements MultiCollector {
             new JobGauge("rows", "The rows that the job has saved.", job -> (double) job.getSavedRowCount()),
             new JobGauge("dead_letters", "The records that the job has saved as dead letters.", job ->
                     (double) job.getDeadLetterCount()),
-            new JobGauge(
-                    "filtered_records",
-                    "The records that the job's filter has rejected.",
-                    job -> job.hasFilteredCount() ? (double) job.getFilteredCount() : Double.NaN),
-            new JobGauge(
-                    "duplicate_records",
-                    "The records that the job has dropped as duplicates.",
-                    job -> job.hasDuplicateCount() ? (double) job.getDuplicateCount() : Double.NaN),
             new JobGauge("writers", "The members of the current round.", JobStatus::getWriterCount),
             new JobGauge(
                     "target_writers",

@@ -5,7 +5,6 @@ import static io.epochsink.coordinator.state.RejectedRecordException.require;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.ClusterState;
-import io.epochsink.protocol.v1.Deduplication;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import java.util.List;
@@ -31,14 +30,6 @@ final class JobDefinitions {
         requireInRange("epoch_interval in milliseconds", spec.getEpochIntervalMs(), 1, Integer.MAX_VALUE);
         requireInRange(
                 "max_snapshots_per_request", spec.getMaxSnapshotsPerRequest(), 1, Limits.MAX_SNAPSHOTS_PER_REQUEST);
-        Deduplication deduplication = spec.getDeduplication();
-        require(
-                !spec.hasDeduplication()
-                        || (deduplication.getKeyColumnsCount() > 0
-                                && (deduplication.getWindowRecordCount() > 0
-                                        || (deduplication.getWindowMs() > 0
-                                                && spec.getSource().getType().equals("kafka")))),
-                "deduplicate needs a key and a window, and a window in time needs a kafka source");
     }
 
     /** Refuses a change that would give the job's saved position another meaning. */
@@ -52,13 +43,6 @@ final class JobDefinitions {
                                 .equals(current.getSource().getType())
                         && updated.getFixedSliceCount() == current.getFixedSliceCount(),
                 "An update cannot change name, table, source.type or source.slices; submit a job with another name");
-        require(
-                !current.hasDeduplication()
-                        || !updated.hasDeduplication()
-                        || current.getDeduplication()
-                                .getKeyColumnsList()
-                                .equals(updated.getDeduplication().getKeyColumnsList()),
-                "An update cannot change deduplicate.key, because the window has only the old keys; to start with an empty window, remove deduplicate in one update and add it in the next");
     }
 
     /** A node compares sources more closely before it appends a submission, but does not see a concurrent one. */

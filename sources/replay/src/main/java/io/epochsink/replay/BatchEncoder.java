@@ -7,7 +7,6 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.BadRecordPolicy;
-import io.epochsink.protocol.v1.Expression;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
@@ -52,19 +51,9 @@ final class BatchEncoder implements AutoCloseable {
     private final Path directory = Files.createTempDirectory("epochsink-replay");
 
     BatchEncoder(JobSpec spec, RecordFormats formats) throws IOException {
-        JobSpec.Builder replaySpec = spec.toBuilder().setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER);
-        if (spec.getExpressions().hasFilter()) {
-            // A record that the filter rejects stays a dead letter, because each replayed offset must have a row.
-            replaySpec
-                    .getExpressionsBuilder()
-                    .setFilter(Expression.newBuilder()
-                            .setOperator(Expression.Operator.OR)
-                            .addArguments(spec.getExpressions().getFilter())
-                            .addArguments(Expression.newBuilder()
-                                    .setOperator(Expression.Operator.FAIL)
-                                    .addArguments(Expression.newBuilder().setText("it is false"))));
-        }
-        this.spec = replaySpec.build();
+        this.spec = spec.toBuilder()
+                .setBadRecordPolicy(BadRecordPolicy.BAD_RECORD_POLICY_DEAD_LETTER)
+                .build();
         this.stager = ParquetEpochStager.create(Map.of(), formats);
     }
 

@@ -204,10 +204,6 @@ public final class ReplayCommand implements Callable<Integer> {
                 "job %s has a source of type %s; expected kafka or jsonl",
                 job,
                 spec.getSource().getType());
-        checkArgument(
-                !spec.hasDeduplication(),
-                "job %s has deduplicate, and a replay cannot compare its records with the job's keys; send the records to the source again, because a dead letter does not claim its key",
-                job);
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()
                 : PropertiesFiles.readProperties("--kafka-properties", kafkaPropertiesFile);

@@ -1,6 +1,5 @@
 package io.epochsink.table.audit;
 
-import io.epochsink.protocol.v1.KeyHistory;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import java.util.ArrayList;
@@ -64,8 +63,6 @@ final class EntryChecker {
         long rowCount = entry.getData().getManifest().getAddedRowCount();
         long deadLetterCount = entry.getDeadLetters().getManifest().getAddedRowCount();
         long recordCount = ranges.stream().mapToLong(Range::recordCount).sum();
-        checkSelection(previous, entry, rowCount);
-        recordCount -= entry.getFilteredCount() + entry.getDuplicateCount();
         if (recordCount != rowCount + deadLetterCount) {
             throw new DiscrepancyException("its slices have %d records, and its files have %d rows and %d dead letters"
                     .formatted(recordCount, rowCount, deadLetterCount));
@@ -83,28 +80,6 @@ final class EntryChecker {
                                     entry.getTotalRowCount(),
                                     entry.getTotalDeadLetterCount()));
         }
-    }
-
-    /** With deduplication, each row has added one key. */
-    private static void checkSelection(@Nullable LedgerEntry previous, LedgerEntry entry, long rowCount) {
-        if (previous == null) {
-            return;
-        }
-        if (entry.getTotalFilteredCount() != previous.getTotalFilteredCount() + entry.getFilteredCount()
-                || entry.getTotalDuplicateCount() != previous.getTotalDuplicateCount() + entry.getDuplicateCount()) {
-            throw new DiscrepancyException(
-                    "its totals of filtered records and duplicates do not continue those of its predecessor");
-        }
-        if (entry.getKeyHistoriesCount() > 0 && countKeys(entry) != countKeys(previous) + rowCount) {
-            throw new DiscrepancyException("it adds %d rows, but %d deduplication keys"
-                    .formatted(rowCount, countKeys(entry) - countKeys(previous)));
-        }
-    }
-
-    private static long countKeys(LedgerEntry entry) {
-        return entry.getKeyHistoriesList().stream()
-                .mapToLong(KeyHistory::getEndIndex)
-                .sum();
     }
 
     private static void checkContinuity(LedgerEntry previous, LedgerEntry entry, List<Range> ranges) {

@@ -25,7 +25,6 @@ final class LedgerAuditor {
 
     private final String job;
     private final JobWatermark watermark;
-    private final ObjectStorage storage;
     private final Ledger ledger;
     private final Set<Long> epochsOfInterest;
     private final long floor;
@@ -37,7 +36,6 @@ final class LedgerAuditor {
 
     /** The watermark's epoch is after 0. */
     LedgerAuditor(ObjectStorage storage, String job, JobWatermark watermark, Set<Long> epochsOfInterest) {
-        this.storage = storage;
         this.job = job;
         this.watermark = watermark;
         this.epochsOfInterest = epochsOfInterest;
@@ -59,7 +57,6 @@ final class LedgerAuditor {
             }
             if (first.getEpoch() == watermark.epoch()) {
                 checkWatermark(entry);
-                new KeyAuditor(storage, entry).auditKeys(executor);
             }
             StoreState state = entry.getPreviousState();
             EntryReference end = state.getSkipReferencesCount() == 0

@@ -76,7 +76,6 @@ public record TableDefinition(
         }
         TableChecks.checkColumnTypes(job.getTable(), schema);
         EventTimeColumn.checkColumn(job, schema);
-        SelectionColumns.checkColumns(job, schema, name -> name);
         SortByParser.parseOrder(schema, job.getSortByList());
         PartitionSpec spec = parseSpec(schema, job.getPartitionByList());
         TableChecks.checkPartitionSpec(job.getTable(), spec);

@@ -149,15 +149,6 @@ public final class EpochWriter {
         }
         entry.setTotalLateRowCount(checkpoint.getLateRows().getRowCount())
                 .setTotalVeryLateRowCount(checkpoint.getLateRows().getVeryLateRowCount());
-        entry.setFilteredCount(
-                        checkpoint.getTotalFilteredCount() - epoch.previous().getTotalFilteredCount())
-                .setDuplicateCount(
-                        checkpoint.getTotalDuplicateCount() - epoch.previous().getTotalDuplicateCount())
-                .setTotalFilteredCount(checkpoint.getTotalFilteredCount())
-                .setTotalDuplicateCount(checkpoint.getTotalDuplicateCount())
-                .setFilter(job.getSpec().getExpressions().getFilterText())
-                .setKeyDirectory(checkpoint.getKeyDirectory())
-                .addAllKeyHistories(checkpoint.getKeyHistoriesList());
         if (checkpoint.hasCompleteness()) {
             entry.setCompleteness(toLedgerCompleteness(checkpoint.getCompleteness()));
         }

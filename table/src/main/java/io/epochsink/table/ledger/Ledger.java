@@ -1,19 +1,13 @@
 package io.epochsink.table.ledger;
 
 import com.google.common.base.Strings;
-import com.google.common.collect.Iterators;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultiset;
-import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.epochsink.protocol.KeyFileNames;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.StoredMessages;
@@ -29,14 +23,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -50,7 +42,6 @@ public final class Ledger {
     private static final int SKIP_BITS = 6;
     private static final int SKIP_LEVELS = 3;
     private static final int NAME_DIGEST_BYTES = 12;
-    private static final int DELETION_BATCH_SIZE = 1_000;
     /** An abandoned branch that starts right after another one's end hides that end from the listing. */
     private static final int BRANCH_END_EPOCH_COUNT = 16;
 
@@ -173,7 +164,7 @@ public final class Ledger {
 
     /** Returns the epochs above {@code epoch} that have an entry, in descending order. */
     public List<Long> listEpochsAbove(long epoch) {
-        return streamEntries(getEntryPrefix(directory, epoch + 1))
+        return Streams.stream(storage.listObjects(directory, getEntryPrefix(directory, epoch + 1)))
                 .flatMapToLong(object -> parseEpoch(object.location()).stream())
                 .distinct()
                 .boxed()
@@ -187,7 +178,8 @@ public final class Ledger {
      */
     public List<LedgerEntry> readBranchEnds(long committedEpoch) {
         TreeMultiset<Long> epochs = TreeMultiset.create();
-        streamEntries("").forEach(object -> parseEpoch(object.location()).ifPresent(epochs::add));
+        storage.listObjects(directory)
+                .forEachRemaining(object -> parseEpoch(object.location()).ifPresent(epochs::add));
         List<LedgerEntry> entries = new ArrayList<>();
         long branchEnd = 0;
         for (long epoch : epochs.descendingMultiset().elementSet()) {
@@ -200,12 +192,6 @@ public final class Ledger {
             }
         }
         return entries;
-    }
-
-    /** Ends before the key files, which sort after the entries. */
-    private Stream<StoredObject> streamEntries(String startAfter) {
-        return Streams.stream(storage.listObjects(directory, startAfter))
-                .takeWhile(object -> !object.location().startsWith(directory + KeyFileNames.DIRECTORY));
     }
 
     private static LedgerEntry decodeEntry(String description, byte[] content) {
@@ -246,29 +232,6 @@ public final class Ledger {
                 .setFirstEpoch(firstEpoch)
                 .build();
         storage.putObject(directory + FLOOR_NAME, floor.toByteArray());
-    }
-
-    /** Deletes the key files that neither the ancestor of {@code head} at {@code floorEpoch} nor a later epoch needs. */
-    public void trimKeyFiles(EntryReference head, long floorEpoch) {
-        if (readEntry(head).getKeyDirectory().isEmpty()) {
-            return;
-        }
-        LedgerEntry floor = readEntry(findAncestor(head, floorEpoch));
-        if (floor.getKeyDirectory().isEmpty()) {
-            return;
-        }
-        RangeSet<Long> retainedEpochs = TreeRangeSet.create();
-        floor.getKeyHistoriesList()
-                .forEach(history -> retainedEpochs.add(Range.closed(
-                        history.getFirstEpoch(), history.getLastFile().getEpoch())));
-        Iterator<String> expired = Streams.stream(storage.listObjects(floor.getKeyDirectory()))
-                .map(StoredObject::location)
-                .filter(location -> KeyFileNames.parseEpoch(location).isPresent())
-                .takeWhile(location -> KeyFileNames.parseEpoch(location).orElseThrow() < floor.getEpoch())
-                .filter(location -> !retainedEpochs.contains(
-                        KeyFileNames.parseEpoch(location).orElseThrow()))
-                .iterator();
-        Iterators.partition(expired, DELETION_BATCH_SIZE).forEachRemaining(storage::deleteObjects);
     }
 
     /** Returns the reference that the chain of {@code start} has at {@code epoch}, in O(log distance) reads. */

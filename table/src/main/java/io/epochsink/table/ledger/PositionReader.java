@@ -98,10 +98,6 @@ public final class PositionReader {
                 .addAllEndFingerprints(endFingerprints.values())
                 .setTotalRowCount(entry.getTotalRowCount())
                 .setTotalDeadLetterCount(entry.getTotalDeadLetterCount())
-                .setTotalFilteredCount(entry.getTotalFilteredCount())
-                .setTotalDuplicateCount(entry.getTotalDuplicateCount())
-                .setKeyDirectory(entry.getKeyDirectory())
-                .addAllKeyHistories(entry.getKeyHistoriesList())
                 .setStoreState(Ledger.computeState(entry, digest).toByteString());
         if (entry.hasSourceTimeMicros()) {
             checkpoint.setSourceTimeMicros(entry.getSourceTimeMicros());

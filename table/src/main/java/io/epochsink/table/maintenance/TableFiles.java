@@ -5,7 +5,6 @@ import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
-import io.epochsink.protocol.KeyFileNames;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
@@ -36,8 +35,7 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
     private static final int PAGE_SIZE = 1_000;
 
     private static final int MAX_LISTED_ATTEMPTS = 10_000;
-    private static final Pattern LEDGER_OBJECT_NAME =
-            Pattern.compile("/([0-9a-f-]{36})/(?:" + KeyFileNames.DIRECTORY + ")?[^/]+");
+    private static final Pattern LEDGER_OBJECT_NAME = Pattern.compile("/([0-9a-f-]{36})/[^/]+");
     private static final Pattern ATTEMPT_NAME = Pattern.compile("(\\d{1,19})-(\\d{1,9})-[^/]+\\.avro");
 
     /** Iceberg's Java library names the manifest list of each attempt {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. */

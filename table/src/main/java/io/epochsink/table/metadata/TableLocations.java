@@ -7,7 +7,6 @@ import com.google.common.base.Strings;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.KeyHistories;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
 import io.epochsink.table.api.TableVersion;
@@ -33,7 +32,7 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     /** A table property that overrides the parent directory of the ledger. */
     public static final String LEDGER_PATH_PROPERTY = "epochsink.ledger.path";
     /** The key, in {@link TableLayout#getWritePropertiesMap}, of the table's own locations. */
-    public static final String LAYOUT_KEY = KeyHistories.LOCATIONS_KEY;
+    public static final String LAYOUT_KEY = "epochsink.locations";
     /** The table property with the locations of the dead-letter table, and the key of {@link #getDeadLetterStagingLocations} in a layout. */
     public static final String DEAD_LETTER_PROPERTY = TableVersion.DEAD_LETTER_PROPERTY;
 

@@ -3,10 +3,7 @@ package io.epochsink.simulation;
 import io.epochsink.coordinator.job.context.JobSettings;
 import io.epochsink.coordinator.node.NodeSettings;
 import io.epochsink.protocol.v1.BadRecordPolicy;
-import io.epochsink.protocol.v1.Deduplication;
-import io.epochsink.protocol.v1.Expression;
 import io.epochsink.protocol.v1.JobSpec;
-import io.epochsink.protocol.v1.RecordExpressions;
 import io.epochsink.simulation.check.TableSettings;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.StoreProfile;
@@ -47,32 +44,6 @@ public record Configuration(
     /** Returns the highest writer count to which a job can be rescaled and still be complete. */
     int getMaxWriterCount() {
         return Math.min(sliceCount, getWriterCapacity());
-    }
-
-    /** Gives every job a filter, and a deduplication window that is shorter than the distance of some resends. */
-    Configuration withSelection() {
-        List<JobSpec> selectingJobs = jobs.stream()
-                .map(job -> job.toBuilder()
-                        .setExpressions(RecordExpressions.newBuilder().setFilter(Expression.getDefaultInstance()))
-                        .setDeduplication(
-                                Deduplication.newBuilder().addKeyColumns("key").setWindowRecordCount(4))
-                        .build())
-                .toList();
-        return new Configuration(
-                nodeCount,
-                processCount,
-                writersPerProcess,
-                selectingJobs,
-                sliceCount,
-                partitionCount,
-                columnCount,
-                ungroupedProcessCount,
-                recordsPerSecond,
-                skew,
-                maxLogBytes,
-                maxNetworkDelay,
-                store,
-                settings);
     }
 
     /** With {@code allowsSmallLimits}, the logs or the report memory can be too small for the load. */

@@ -188,11 +188,7 @@ final class JobChecker {
         }
         return tableRowCount == source.getRecordCount()
                 && completeness.hasConverged(job)
-                && job.getCommitted().getTotalRowCount()
-                                + job.getCommitted().getTotalDeadLetterCount()
-                                + job.getCommitted().getTotalFilteredCount()
-                                + job.getCommitted().getTotalDuplicateCount()
-                        == tableRowCount
+                && job.getCommitted().getTotalRowCount() + job.getCommitted().getTotalDeadLetterCount() == tableRowCount
                 && job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED
                 && job.getMembersCount() == job.getSpec().getWriterCount();
     }
@@ -278,31 +274,24 @@ final class JobChecker {
                                 == 1,
                 () -> "P5: epoch " + number + " has the slices " + reportedSlices + ", or reports of several rounds");
         List<ObjectStore.Row> expectedRows = new ArrayList<>();
-        long droppedCount = 0;
         for (int slice = 0; slice < checkpoint.getEndOffsetsCount(); slice++) {
             long start = getEndOffset(tableEpochs.size(), slice);
             long end = checkpoint.getEndOffsets(slice);
             check(end >= start, () -> "P2: epoch " + number + " moves a slice back to offset " + end);
-            Set<Long> dropped = SelectionModel.listDroppedOffsets(epoch.job(), source, slice, end);
             for (long offset :
                     source.getRecords(slice).subMap(start, Math.max(start, end)).keySet()) {
-                if (dropped.contains(offset)) {
-                    droppedCount++;
-                } else {
-                    expectedRows.add(new ObjectStore.Row(slice, offset));
-                }
+                expectedRows.add(new ObjectStore.Row(slice, offset));
             }
         }
         List<ObjectStore.Row> rows = readRows(epoch);
         check(
                 rows.equals(expectedRows),
-                () -> (epoch.job().getSpec().hasDeduplication() ? "P11, P12, " : "") + "P2, P3: epoch " + number
-                        + " adds " + rows + " instead of " + expectedRows);
+                () -> "P2, P3: epoch " + number + " adds " + rows + " instead of " + expectedRows);
         checkGroups(epoch);
         completeness.checkEpoch(epoch);
         checkSchema(epoch, expectedRows, table);
         tableEpochs.add(epoch);
-        tableRowCount += rows.size() + droppedCount;
+        tableRowCount += rows.size();
         nonEmptyEpochCount += rows.isEmpty() ? 0 : 1;
     }
 

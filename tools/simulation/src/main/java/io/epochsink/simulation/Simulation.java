@@ -30,9 +30,6 @@ public final class Simulation {
     /** The share of the runs in which one job misbehaves, and nothing else fails. */
     private static final double JOB_FAULT_PROBABILITY = 0.1;
 
-    /** In one of this many seeds, the jobs filter and deduplicate their records. */
-    private static final int SELECTION_SEED_INTERVAL = 5;
-
     /** {@code traceHash} covers the time and order of every event. */
     public record Result(
             long seed,
@@ -53,8 +50,7 @@ public final class Simulation {
         return runScript(seed, verbose, scheduler -> {
             boolean hasJobFault = scheduler.drawChance(JOB_FAULT_PROBABILITY);
             int jobCount = scheduler.drawElement(hasJobFault ? List.of(2, 3) : List.of(1, 1, 2, 3));
-            Configuration drawn = Configuration.drawConfiguration(scheduler, jobCount, !hasJobFault);
-            World world = new World(scheduler, seed % SELECTION_SEED_INTERVAL == 2 ? drawn.withSelection() : drawn);
+            World world = new World(scheduler, Configuration.drawConfiguration(scheduler, jobCount, !hasJobFault));
             LOG.info("{}", world.configuration);
             world.start();
             if (hasJobFault) {

@@ -10,7 +10,6 @@ import io.epochsink.writer.PoolHost;
 import io.epochsink.writer.Writer;
 import io.epochsink.writer.WriterClient;
 import io.epochsink.writer.WriterEnvironment;
-import io.epochsink.writer.deduplication.KeyWindows;
 import io.epochsink.writer.session.SessionContext;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,8 +70,7 @@ final class WriterMachine extends Machine {
                         world.objects,
                         world.configuration.partitionCount(),
                         world.configuration.columnCount(),
-                        () -> encodingTime,
-                        new KeyWindows(Long.MAX_VALUE)),
+                        () -> encodingTime),
                 task -> runLogOperation(process, task),
                 world.scheduler.splitRandom());
         WriterEnvironment environment = new WriterEnvironment(session, this::getDisk, process, process, () -> {});

@@ -1,17 +1,14 @@
 package io.epochsink.writer.record;
 
-import com.google.common.base.Splitter;
 import io.epochsink.protocol.ReplacedFieldNames;
 import io.epochsink.protocol.SourceFieldComments;
 import io.epochsink.protocol.v1.FormerField;
-import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.DeadLetterReason;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -34,34 +31,6 @@ public final class ColumnNames {
     /** Returns the start of the comment of a column that takes the field {@code sourceName}, but cannot have its name. */
     public static String formatComment(String sourceName) {
         return SourceFieldComments.formatComment(sourceName);
-    }
-
-    /** Applies {@link #findColumn} to each name of a dotted path. Returns nothing for a missing or ambiguous column, or one in a list or map. */
-    public Optional<Field> findUnrepeatedColumn(Field root, String path) {
-        Field column = root.findChild(path);
-        if (column != null) {
-            return Optional.of(column);
-        }
-        column = root;
-        try {
-            for (String name : Splitter.on('.').split(path)) {
-                column = column != null && column.kind == FieldKind.STRUCT ? findColumn(column, name) : null;
-            }
-        } catch (InvalidValueException ambiguity) {
-            return Optional.empty();
-        }
-        return Optional.ofNullable(column);
-    }
-
-    /** Returns the job's computed columns in their order, also after a rename. Throws {@link JobFailureException} if one is unusable. */
-    public List<Field> listComputedColumns(Field root, JobSpec spec) {
-        return spec.getExpressions().getColumnsList().stream()
-                .map(computed -> findUnrepeatedColumn(root, computed.getColumn())
-                        .filter(column -> column.type.isPrimitiveType() && column.equals(root.findChild(column.id)))
-                        .orElseThrow(() -> new JobFailureException(
-                                "source.mapping computes %s, but table %s has no such top-level column of a primitive type"
-                                        .formatted(computed.getColumn(), spec.getTable()))))
-                .toList();
     }
 
     /** Tries the exact name, the comments, former comments, the name in another letter case, and former names, in this order. */

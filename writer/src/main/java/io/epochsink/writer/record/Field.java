@@ -32,9 +32,6 @@ public final class Field {
     public final boolean isRequired;
     public final Field[] children;
 
-    /** Iceberg's {@code write-default} in its internal representation. Only a field of a primitive type can have one. */
-    final @Nullable Object defaultValue;
-
     /** Numbers the fields of a schema so that siblings are consecutive. */
     final int ordinal;
 
@@ -70,7 +67,6 @@ public final class Field {
         name = field.name();
         comment = Objects.requireNonNullElse(field.doc(), "");
         isRequired = field.isRequired();
-        defaultValue = field.writeDefault();
         index = position.index();
         path = position.path();
         ordinal = position.ordinal();
@@ -207,7 +203,7 @@ public final class Field {
 
     public void checkRequiredChildren(@Nullable Object[] values) throws InvalidValueException {
         for (int position = 0; position < children.length; position++) {
-            if (values[position] == null && children[position].defaultValue == null) {
+            if (values[position] == null) {
                 children[position].checkNullAllowed();
             }
         }

@@ -1,6 +1,7 @@
 package io.epochsink.writer.record;
 
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -51,11 +52,8 @@ public record JsonBinding(
 
     /** Returns the binding of records without a schema or mappings. */
     public static JsonBinding createPlain(Field root, ColumnNames names, JobSpec spec) {
-        return new JsonBinding(
-                Target.createValueRoot(root, List.of(), spec),
-                names,
-                Set.copyOf(names.listComputedColumns(root, spec)),
-                null);
+        boolean ignoresUnknown = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
+        return new JsonBinding(Target.createRoot(root, List.of(), ignoresUnknown), names, Set.of(), null);
     }
 
     /** {@code hasKey} tells whether the object has another key, which then keeps the column and the mappings of its exact name. */

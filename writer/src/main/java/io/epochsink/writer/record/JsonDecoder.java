@@ -19,14 +19,12 @@ public final class JsonDecoder implements RecordDecoder {
     private final JsonDestination root;
     private final UnmatchedKeys unmatchedKeys;
     private final boolean addsColumns;
-    private final JsonInputReader inputReader;
     private boolean comparesKeys;
     private boolean hasReadInexactKey;
 
     /** All calls of {@link #decodeRecord} must pass {@code row}. */
     public JsonDecoder(JobSpec spec, JsonBinding binding, RowBuilder row, UnmatchedKeys unmatchedKeys) {
         this.unmatchedKeys = unmatchedKeys;
-        inputReader = new JsonInputReader(InputPath.createRoot(spec.getExpressions()));
         scalars = new JsonScalars(reader, row, spec);
         root = new JsonDestination(binding, unmatchedKeys, binding.root(), binding.declaration());
         addsColumns = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
@@ -52,13 +50,6 @@ public final class JsonDecoder implements RecordDecoder {
             row.restartRow();
             decodeDocument(bytes, offset, length, row, true);
         }
-    }
-
-    @Override
-    public boolean tryReadInputs(byte[] bytes, int offset, int length, InputValues values)
-            throws InvalidValueException {
-        inputReader.readInputs(bytes, offset, length, values);
-        return true;
     }
 
     /** Returns whether the last document had a key in another letter case than its column or mapping. */

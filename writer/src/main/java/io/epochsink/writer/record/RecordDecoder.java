@@ -15,22 +15,8 @@ public interface RecordDecoder {
      */
     void decodeRecord(byte[] bytes, int offset, int length, RowBuilder row) throws InvalidValueException;
 
-    /**
-     * Sets the values that the job's expressions read, without a change of the row. Returns false if the format has no fields besides the
-     * table's columns, so that they must be read from the decoded row.
-     */
-    default boolean tryReadInputs(byte[] bytes, int offset, int length, InputValues values)
-            throws InvalidValueException {
-        return false;
-    }
-
     /** Announces that the following records are from the slice with this name, which is empty if it has none. */
     default void startSlice(String sliceName) {}
-
-    /** Returns the time, in Unix milliseconds, that the source gave the record that was just decoded; 0 if the payload has none. */
-    default long getSourceTimeMillis() {
-        return 0;
-    }
 
     /** Returns whether the search for schema changes has used one epoch's share of this thread. */
     default boolean isPlanningBudgetExhausted() {

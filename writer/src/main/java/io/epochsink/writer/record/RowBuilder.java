@@ -8,14 +8,12 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Map;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a decoder's values to the columns of a batch, with Parquet's repetition and definition levels.
  *
- * <p>The fields of a struct may arrive in any order, and a missing one has its default value, or is null. A map is a list of structs of key and
+ * <p>The fields of a struct may arrive in any order, and a missing one is null. A map is a list of structs of key and
  * value. The builder refuses a repeated field or map key, a missing required value, and a row above {@link
  * RecordLimits#MAX_DECODED_BYTES}. The decoder selects the method for the field's kind, and validates the value itself
  * with {@link ExactValues}.
@@ -80,11 +78,6 @@ public final class RowBuilder {
                 Field.createRoot(schema), new ColumnBatch(new ParquetLayout(schema, Map.of())), largeRowListener);
     }
 
-    /** Lets the row of a trial builder end without a value for the top-level {@code column}, even if that is required. */
-    public void skipColumn(Field column) {
-        isWritten[column.ordinal] = true;
-    }
-
     /** Completes all columns. The caller then commits or rolls back the row in the batch. */
     public void endRow() throws InvalidValueException {
         endStruct(root);
@@ -100,7 +93,7 @@ public final class RowBuilder {
         Field[] children = struct.children;
         for (int index = 0; index < children.length; index++) {
             if (!isWritten[struct.firstChildOrdinal + index]) {
-                writeMissing(children[index]);
+                writeNull(children[index]);
             }
         }
     }
@@ -184,28 +177,6 @@ public final class RowBuilder {
     /** Returns a value of the ended row, from outside lists and maps, as {@link ColumnBuffer#getValueAt} does. */
     public @Nullable Object getValue(Field field) {
         return batch.getColumn(field.firstColumn).getRowValue();
-    }
-
-    private void writeMissing(Field field) throws InvalidValueException {
-        if (field.defaultValue == null) {
-            writeNull(field);
-        } else {
-            writeDefault(field, field.defaultValue);
-        }
-    }
-
-    private void writeDefault(Field field, Object value) throws InvalidValueException {
-        boolean hadValue = hasHadValue[field.ordinal];
-        switch (field.kind) {
-            case BOOLEAN -> writeBoolean(field, (Boolean) value);
-            case INT, DATE -> writeInt(field, (Integer) value);
-            case LONG, TIME, TIMESTAMP, TIMESTAMPTZ -> writeLong(field, (Long) value);
-            case FLOAT -> writeFloat(field, (Float) value);
-            case DOUBLE -> writeDouble(field, (Double) value);
-            case DECIMAL -> writeDecimal(field, (BigDecimal) value);
-            default -> writeBytes(field, ByteBuffers.toByteArray(Conversions.toByteBuffer(field.type, value)));
-        }
-        hasHadValue[field.ordinal] = hadValue;
     }
 
     private ColumnBuffer startValue(Field field, int valueBytes) throws InvalidValueException {

@@ -4,7 +4,6 @@ import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -14,7 +13,7 @@ import java.util.Set;
  *
  * <pre>
  * payload = VERSION struct
- * struct  = (varint(field id + 1) value)* 0     a field that is left out has its default, or is null
+ * struct  = (varint(field id + 1) value)* 0     null fields are left out
  * value   = NULL_TAG | FieldKind.tag body
  * body    = zigzag varint                       boolean, integers, days, microseconds
  *         | IEEE 754, little-endian             float, double
@@ -29,15 +28,9 @@ public final class RowDecoder implements RecordDecoder {
     static final int NULL_TAG = 0;
     static final int END_OF_STRUCT = 0;
 
-    private final List<Field> computedColumns;
     private boolean hasBadRecord;
     private byte[] recordBytes = {};
     private int recordStart;
-
-    /** A row's null in one of {@code computedColumns} is skipped, because an expression writes the column. */
-    public RowDecoder(List<Field> computedColumns) {
-        this.computedColumns = computedColumns;
-    }
 
     /** A row names its columns by id, so only a bad one can have a value for a column that the schema lacks. */
     @Override
@@ -72,21 +65,15 @@ public final class RowDecoder implements RecordDecoder {
             throws IOException, InvalidValueException {
         int expectedIndex = 0;
         for (int key = input.readRawVarint32(); key != END_OF_STRUCT; key = input.readRawVarint32()) {
-            int tag = input.readRawByte();
-            // The table has dropped the field, and the row loses no value.
-            if (tag == NULL_TAG && struct.findChild(key - 1) == null) {
-                continue;
-            }
             Field field = struct.getChild(key - 1, expectedIndex);
-            if (tag != NULL_TAG || !computedColumns.contains(field)) {
-                readValue(field, tag, input, row);
-            }
+            readValue(field, input, row);
             expectedIndex = field.index + 1;
         }
     }
 
-    private void readValue(Field field, int tag, CodedInputStream input, RowBuilder row)
+    private void readValue(Field field, CodedInputStream input, RowBuilder row)
             throws IOException, InvalidValueException {
+        int tag = input.readRawByte();
         if (tag != field.kind.tag) {
             readNullOrPromoted(field, tag, input, row);
             return;
@@ -138,7 +125,7 @@ public final class RowDecoder implements RecordDecoder {
         row.startList(list);
         for (int index = 0; index < count; index++) {
             row.startElement(list);
-            readValue(list.children[0], input.readRawByte(), input, row);
+            readValue(list.children[0], input, row);
         }
         row.endList(list);
     }

@@ -63,8 +63,8 @@ public final class RowValueWriter {
         for (int index = 0; index < fields.length; index++) {
             Object value = values[index];
             if (value == null) {
-                writeNullField(fields[index]);
-            } else if (value != Missing.VALUE) {
+                fields[index].checkNullAllowed();
+            } else {
                 output.writeVarint(fields[index].id + 1L);
                 writeValue(fields[index], value);
             }
@@ -74,20 +74,10 @@ public final class RowValueWriter {
 
     public void writeStruct(Field struct, Map<?, ?> valuesByName) throws InvalidValueException {
         @Nullable Object[] values = new Object[struct.children.length];
-        for (Field child : struct.children) {
-            values[child.index] = child.isRequired && child.defaultValue == null ? null : Missing.VALUE;
-        }
         for (Map.Entry<?, ?> entry : valuesByName.entrySet()) {
             values[struct.getChild(String.valueOf(entry.getKey())).index] = entry.getValue();
         }
         writeFields(struct.children, values);
-    }
-
-    /** A field that is left out would get its default value, even one that the table sets after this encoder was created. */
-    private void writeNullField(Field field) throws InvalidValueException {
-        field.checkNullAllowed();
-        output.writeVarint(field.id + 1L);
-        output.write(RowDecoder.NULL_TAG);
     }
 
     private void writeValue(Field field, Object value) throws InvalidValueException {
@@ -235,9 +225,5 @@ public final class RowValueWriter {
                             + value.getClass().getTypeName());
         }
         return expected.cast(value);
-    }
-
-    private enum Missing {
-        VALUE
     }
 }

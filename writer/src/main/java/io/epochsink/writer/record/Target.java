@@ -1,17 +1,11 @@
 package io.epochsink.writer.record;
 
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Lists;
 import io.epochsink.protocol.SourceFieldComments;
-import io.epochsink.protocol.v1.ComputedColumn;
-import io.epochsink.protocol.v1.JobSpec;
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.storage.DeadLetterReason;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * @param column null if the table has none for the value as a whole
  * @param routes the job's mappings that lead to the value or into it
  * @param ignoresUnknown whether a part without a column is dropped, instead of making a bad record
- * @param consumedPaths the values that need no column, because an expression reads them
  */
 public record Target(
         String path,
@@ -34,8 +27,7 @@ public record Target(
         @Nullable Field parent,
         @Nullable Field column,
         List<Route> routes,
-        boolean ignoresUnknown,
-        Set<String> consumedPaths) {
+        boolean ignoresUnknown) {
     /** A mapped {@code column} of the struct {@code parent}, and the remaining field names that lead to its value. */
     public record Route(List<String> names, Field parent, Field column) {
         public boolean startsWith(String name) {
@@ -115,36 +107,16 @@ public record Target(
     }
 
     public static Target createRoot(@Nullable Field column, List<Route> routes, boolean ignoresUnknown) {
-        return new Target("", "", null, column, routes, ignoresUnknown, Set.of());
-    }
-
-    /** Returns the target of the values of a job. Under {@code add_column}, a field that an expression reads still gets its column. */
-    public static Target createValueRoot(Field root, List<Route> routes, JobSpec spec) {
-        Set<String> consumedPaths = new HashSet<>();
-        spec.getExpressions()
-                .getInputsList()
-                .forEach(input -> consumedPaths.add(String.join(".", input.getPathList())));
-        consumedPaths.remove("");
-        if (spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN) {
-            consumedPaths.retainAll(Lists.transform(spec.getExpressions().getColumnsList(), ComputedColumn::getColumn));
-        }
-        return new Target(
-                "",
-                "",
-                null,
-                root,
-                routes,
-                spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE,
-                consumedPaths);
+        return new Target("", "", null, column, routes, ignoresUnknown);
     }
 
     public Target withRoutes(List<Route> newRoutes) {
-        return new Target(path, name, parent, column, newRoutes, ignoresUnknown, consumedPaths);
+        return new Target(path, name, parent, column, newRoutes, ignoresUnknown);
     }
 
     /** Returns the target of the same value in the column {@code columnName} of {@code struct}, which may be missing. */
     public Target withColumn(@Nullable Field struct, String columnName, @Nullable Field newColumn) {
-        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown, consumedPaths);
+        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown);
     }
 
     /** Returns the column if it is a struct. */
@@ -154,9 +126,8 @@ public record Target(
 
     /** Returns the target of a field, which has {@code ownColumn} and the routes that {@code leadsToField} accepts. */
     public Target enterField(String fieldName, @Nullable Field ownColumn, Predicate<Route> leadsToField) {
-        String fieldPath = path.isEmpty() ? fieldName : path + "." + fieldName;
         return new Target(
-                fieldPath,
+                path.isEmpty() ? fieldName : path + "." + fieldName,
                 fieldName,
                 findStruct(),
                 ownColumn,
@@ -166,8 +137,7 @@ public record Target(
                                 .filter(leadsToField)
                                 .map(Route::dropFirstName)
                                 .toList(),
-                ignoresUnknown || (ownColumn == null && consumedPaths.contains(fieldPath)),
-                consumedPaths);
+                ignoresUnknown);
     }
 
     /** Returns the target of an element of a list, or of a part of a map. Only mappings of columns inside it apply. */
@@ -175,7 +145,7 @@ public record Target(
         List<Route> innerRoutes = routes.stream()
                 .filter(route -> item.hasDescendant(route.column))
                 .toList();
-        return new Target(path, name, null, item, innerRoutes, ignoresUnknown, Set.of());
+        return new Target(path, name, null, item, innerRoutes, ignoresUnknown);
     }
 
     /** Returns one target for each column that takes the value. No route of theirs ends at the value. */
@@ -193,17 +163,15 @@ public record Target(
                 (isOwn ? ownRoutes : otherRoutes).add(route);
             } else if (route.parent.isRoot() || route.parent.equals(parent)) {
                 // A nested column can be written only while its struct is open.
-                targets.add(
-                        new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown, consumedPaths));
+                targets.add(new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown));
             }
         }
         if (column != null) {
-            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown, consumedPaths));
+            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown));
         }
         if (targets.isEmpty() || !otherRoutes.isEmpty()) {
             // Another target saves the whole value, if there is one.
-            targets.add(new Target(
-                    path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty(), consumedPaths));
+            targets.add(new Target(path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty()));
         }
         return targets;
     }

@@ -171,12 +171,6 @@ public final class ValueConverter {
         }
     }
 
-    /** Converts {@code number} like a JSON number, so its digits are never parsed as a date or a time. */
-    public void writeNumber(Field column, BigDecimal number) throws InvalidValueException {
-        byte[] digits = number.stripTrailingZeros().toPlainString().getBytes(UTF_8);
-        parseText(column, Token.NUMBER, digits, 0, digits.length);
-    }
-
     /** Writes the value that a string or a JSON literal spells. */
     void parseText(Field column, Token token, byte[] bytes, int start, int length) throws InvalidValueException {
         // The usual case: a hyphen after the year rules out a count.

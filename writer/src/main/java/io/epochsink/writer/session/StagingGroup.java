@@ -10,20 +10,17 @@ import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.FileBudget;
 import io.epochsink.protocol.v1.Progress;
-import io.epochsink.protocol.v1.RecordSelection;
 import io.epochsink.protocol.v1.RecordsWaiting;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.StagingStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.EventLoop;
-import io.epochsink.writer.deduplication.KeyPositions;
 import io.epochsink.writer.log.LogEpoch;
 import io.epochsink.writer.log.LogMark;
 import io.epochsink.writer.log.Rewind;
 import io.epochsink.writer.log.SliceAppender;
 import io.epochsink.writer.log.UnreadableLogException;
-import io.epochsink.writer.record.JobFailureException;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.staging.BadRecordException;
 import io.epochsink.writer.staging.StagedEpoch;
@@ -100,10 +97,6 @@ final class StagingGroup {
     private long sourceTimeMicros = Long.MIN_VALUE;
 
     private GroupCutter.History history = GroupCutter.History.NONE;
-
-    /** The deduplication state before {@link #nextEpoch}. */
-    private KeyPositions keys;
-
     private @Nullable GroupCutter cutter;
     /** Exists while {@link #nextEpoch} is closed. */
     private @Nullable StagingMonitor monitor;
@@ -125,7 +118,6 @@ final class StagingGroup {
         this.sender = sender;
         loop = context.loop();
         nextEpoch = align.getResumeEpoch();
-        keys = KeyPositions.readFrom(align);
         earlyStaging = new EarlyStaging(
                 context,
                 Duration.ofMillis(Integer.toUnsignedLong(align.getSpec().getEpochIntervalMs())));
@@ -273,8 +265,7 @@ final class StagingGroup {
         boolean hasBacklog =
                 records.stream().anyMatch(epoch -> epoch.getSummary().hasBacklog());
         staging = earlyStaging.stageEpoch(
-                createRequest(inputs, hasBacklog ? 0 : extraRequestCount, epochMonitor::countWork)
-                        .withKeys(selectKeys(records)),
+                createRequest(inputs, hasBacklog ? 0 : extraRequestCount, epochMonitor::countWork),
                 records,
                 epochMonitor::observeInputs,
                 encoded -> continueAfter(
@@ -291,17 +282,11 @@ final class StagingGroup {
         });
     }
 
-    private KeyPositions selectKeys(List<LogEpoch> records) {
-        return align.getSpec().hasDeduplication()
-                ? keys.withRanges(records.stream().flatMap(epoch -> epoch.getSummary().ranges().stream()))
-                : keys;
-    }
-
     /** Lets the coordinator store the epoch's metadata in parallel with its files. A shortened epoch has no draft. */
     private void sendDraftReport(long epoch, List<LogEpoch> records, StagedEpoch encoded) {
         if (epoch != nextEpoch
                 || !align.getIsGroup()
-                || (encoded.files().isEmpty() && encoded.selection().getKeyUpdatesCount() == 0)
+                || encoded.files().isEmpty()
                 || encoded.files().size() > MAX_DRAFT_FILE_COUNT
                 || !records.stream().allMatch(cut -> GroupCutter.hasRecordCounts(cut, encoded.recordCounts()))) {
             return;
@@ -326,9 +311,6 @@ final class StagingGroup {
     private Report.Builder addFiles(Report.Builder report, StagedEpoch staged) {
         if (!staged.recordCounts().isEmpty()) {
             report.setMatchedMappings(staged.matchedMappings());
-        }
-        if (!staged.selection().equals(RecordSelection.getDefaultInstance())) {
-            report.setSelection(staged.selection());
         }
         staged.unmatchedKeys()
                 .ifPresent(keys -> report.setListsUnmatchedKeys(true).addAllUnmatchedKeys(keys));
@@ -408,7 +390,6 @@ final class StagingGroup {
         if (offered.equals(records) || staged.isMemoryExhausted()) {
             getCutter().recordStagingTime(Objects.requireNonNull(monitor).getStagingTime(), staged.countDataFiles());
         }
-        keys = keys.applyUpdates(staged.selection());
         finishEpoch(records);
     }
 
@@ -432,14 +413,7 @@ final class StagingGroup {
 
     private StagingRequest createRequest(List<StagingInput> inputs, double requestCount, Runnable onProgress) {
         return new StagingRequest(
-                align,
-                members.get(0).assignment.getMemberIndex(),
-                nextEpoch,
-                inputs,
-                limits,
-                requestCount,
-                onProgress,
-                keys);
+                align, members.get(0).assignment.getMemberIndex(), nextEpoch, inputs, limits, requestCount, onProgress);
     }
 
     private void sendStatus() {
@@ -504,7 +478,7 @@ final class StagingGroup {
             failed = List.of(members.get(unreadable.indexInGroup));
         } else if (error instanceof UnreadableLogException unreadable) {
             failed = listOwners(unreadable.getSlice());
-        } else if (error instanceof SchemaChangeException || error instanceof JobFailureException) {
+        } else if (error instanceof SchemaChangeException) {
             failed = members.subList(0, 1);
         } else if (error instanceof BadRecordException badRecord) {
             failed = listOwners(badRecord.getSlice());

@@ -19,7 +19,6 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.runtime.Secrets;
 import io.epochsink.writer.log.WriterLog;
-import io.epochsink.writer.record.JobFailureException;
 import io.epochsink.writer.record.SchemaChangeException;
 import io.epochsink.writer.session.SessionState.Connected;
 import io.epochsink.writer.session.SessionState.Disconnected;
@@ -397,9 +396,6 @@ public final class WriterSession {
     private void onStagingFailure(RoundId round, Throwable error) {
         if (error instanceof BadRecordException badRecord) {
             failJobOnBadRecord(badRecord);
-        } else if (error instanceof JobFailureException) {
-            sendFailJob(String.valueOf(error.getMessage()));
-            rejoinAfter(failureBackoff.nextDelay());
         } else if (error instanceof SchemaChangeException change) {
             // The log is kept, and the round that follows the request stages it again.
             sendToOwner(WriterMessage.newBuilder()

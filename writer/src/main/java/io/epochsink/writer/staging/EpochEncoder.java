@@ -2,8 +2,6 @@ package io.epochsink.writer.staging;
 
 import io.epochsink.parquet.EncodedFile;
 import io.epochsink.protocol.v1.EpochLimit;
-import io.epochsink.protocol.v1.RecordSelection;
-import io.epochsink.writer.deduplication.EpochKeys;
 import io.epochsink.writer.record.RowBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +44,6 @@ final class EpochEncoder {
     private final StagingPlan plan;
     private final EpochBuilder draft;
     private final EncoderPool pool;
-    private final EpochKeys keys;
     private final EpochProgress progress = new EpochProgress();
     private final Queue<StagingInput> remainingInputs = new ConcurrentLinkedQueue<>();
     private final Queue<Optional<Set<String>>> unmatchedKeys = new ConcurrentLinkedQueue<>();
@@ -58,11 +55,9 @@ final class EpochEncoder {
     private boolean hasFirstRecord;
     private boolean hasEarlyPart;
     private StagedEpoch summary = StagedEpoch.EMPTY;
-    private Optional<EpochKeys.EncodedKeys> encodedKeys = Optional.empty();
     private Iterator<List<FileBuilder>> batches = Collections.emptyIterator();
 
-    EpochEncoder(StagingPlan plan, EpochBuilder draft, EncoderPool pool, EpochKeys keys) {
-        this.keys = keys;
+    EpochEncoder(StagingPlan plan, EpochBuilder draft, EncoderPool pool) {
         this.plan = plan;
         this.draft = draft;
         this.pool = pool;
@@ -97,9 +92,6 @@ final class EpochEncoder {
         }
         parallelBytes = part.getPayloadBytes();
         return decodePart(part).thenCompose(ignored -> {
-            encodedKeys = keys.encodeKeys(part.align(), part.epoch());
-            RecordSelection.Builder selection = progress.summarizeSelection();
-            encodedKeys.ifPresent(file -> selection.addAllKeyUpdates(file.updates()));
             summary = new StagedEpoch(
                     List.of(),
                     List.of(),
@@ -110,8 +102,7 @@ final class EpochEncoder {
                     draft.getRefusedBytes() > 0 ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : limit,
                     mergeUnmatchedKeys(),
                     progress.encodeMatchedMappings(),
-                    new RowTimes(List.copyOf(progress.rowTimes)),
-                    selection.build());
+                    new RowTimes(List.copyOf(progress.rowTimes)));
             batches = draft.listDataFileBatches().iterator();
             return encodeNextBatch(part);
         });
@@ -134,7 +125,7 @@ final class EpochEncoder {
     }
 
     private void decodeInputs(StagingRequest part) {
-        InputDecoder decoder = new InputDecoder(plan, part, draft, progress, pool, keys);
+        InputDecoder decoder = new InputDecoder(plan, part, draft, progress, pool);
         for (StagingInput input = remainingInputs.poll(); input != null; input = remainingInputs.poll()) {
             try (RecordCursor cursor = input.cursors().get()) {
                 if (!hasFirstRecord && cursor.next()) {
@@ -184,8 +175,7 @@ final class EpochEncoder {
                         files.subList(0, dataFileCount),
                         files.subList(dataFileCount, files.size()),
                         summary,
-                        isLastBatch,
-                        isLastBatch ? encodedKeys : Optional.empty()));
+                        isLastBatch));
     }
 
     /** Calls {@code action} with each index of {@code files}, in parallel. */

@@ -2,7 +2,6 @@ package io.epochsink.writer.staging;
 
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.protobuf.ByteString;
-import io.epochsink.protocol.v1.RecordSelection;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -16,8 +15,6 @@ final class EpochProgress {
     static final class SliceProgress {
         long recordCount;
         long deadLetterCount;
-        long filteredCount;
-        long duplicateCount;
         /** A record did not fit, so it and all later ones stay in the log. */
         boolean isTruncated;
     }
@@ -42,16 +39,6 @@ final class EpochProgress {
 
     boolean isTruncated() {
         return progressBySlice.values().stream().anyMatch(progress -> progress.isTruncated);
-    }
-
-    RecordSelection.Builder summarizeSelection() {
-        RecordSelection.Builder selection = RecordSelection.newBuilder();
-        for (SliceProgress progress : progressBySlice.values()) {
-            selection
-                    .setFilteredCount(selection.getFilteredCount() + progress.filteredCount)
-                    .setDuplicateCount(selection.getDuplicateCount() + progress.duplicateCount);
-        }
-        return selection;
     }
 
     /** Returns the counts that are not 0, by slice. */

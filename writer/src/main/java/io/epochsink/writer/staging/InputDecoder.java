@@ -1,14 +1,9 @@
 package io.epochsink.writer.staging;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.primitives.ImmutableLongArray;
 import io.epochsink.protocol.v1.BadRecordPolicy;
-import io.epochsink.writer.deduplication.EpochKeys;
-import io.epochsink.writer.expression.RecordProgram;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
-import io.epochsink.writer.record.KeyDigester;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordLimits;
 import io.epochsink.writer.record.RowBuilder;
@@ -54,13 +49,9 @@ final class InputDecoder {
     private final EventTimeTracker eventTimes;
     private final Map<RecordEncoding, RecordDecoder> decoders = new EnumMap<>(RecordEncoding.class);
     private final EpochProgress epochProgress;
-    private final EpochKeys keys;
-    private final RecordProgram.@Nullable Runner program;
-    private final @Nullable KeyDigester keyDigester;
     private List<@Nullable Object> partition;
     private SliceProgress progress = new SliceProgress();
     private int progressSlice = -1;
-    private EpochKeys.@Nullable SliceKeys sliceKeys;
     private int unreservedRowTimeCount;
     private boolean holdsLargeRecordLock;
     private @Nullable SchemaChangeException schemaChange;
@@ -72,9 +63,7 @@ final class InputDecoder {
             StagingRequest request,
             EpochBuilder draft,
             EpochProgress epochProgress,
-            EncoderPool pool,
-            EpochKeys keys) {
-        this.keys = keys;
+            EncoderPool pool) {
         this.epochProgress = epochProgress;
         this.plan = plan;
         this.draft = draft;
@@ -90,16 +79,12 @@ final class InputDecoder {
                 draft::isBatched);
         row = new RowBuilder(plan.root(), batch.getColumns(), this::acquireLargeRecordLock);
         partition = plan.partitioner().createNullPartition();
-        program = plan.program() == null ? null : plan.program().createRunner(row);
-        keyDigester = plan.keyColumns().isEmpty()
-                ? null
-                : new KeyDigester(request.align().getJobUuid(), plan.keyColumns(), row);
         deadLetters = new DeadLetterWriter(request, draft);
         eventTimes = new EventTimeTracker(Instant.now(), plan.hasEventTimeZone(), epochProgress.eventTimes);
     }
 
     /**
-     * Stages the cursor's current record as a row or a dead letter, or drops it, and returns false if it is omitted.
+     * Stages the cursor's current record as a row or a dead letter, and returns false if it is omitted.
      *
      * @throws BadRecordException if the job's policy is to fail
      */
@@ -107,7 +92,6 @@ final class InputDecoder {
         if (cursor.getSlice() != progressSlice) {
             progressSlice = cursor.getSlice();
             progress = epochProgress.getSliceProgress(progressSlice);
-            sliceKeys = keyDigester == null ? null : keys.getKeys(request.align(), request.keys(), progressSlice);
             decoders.values().forEach(decoder -> decoder.startSlice(getSliceName()));
         }
         if (progress.isTruncated) {
@@ -155,15 +139,9 @@ final class InputDecoder {
 
     private boolean tryAddRow(RecordCursor cursor) {
         ByteBuffer payload = cursor.getPayload();
-        int[] keyDigest;
         try {
-            if (!tryDecodeRow(cursor.getEncoding(), payload)) {
-                batch.getColumns().rollBackRow();
-                progress.filteredCount++;
-                return true;
-            }
+            decodeRow(cursor.getEncoding(), payload);
             partition = plan.partitioner().computePartition(row, partition);
-            keyDigest = keyDigester == null ? null : keyDigester.computeDigest();
         } catch (InvalidValueException e) {
             batch.getColumns().rollBackRow();
             // Other jobs wait for this thread. The next epoch starts with this record.
@@ -198,11 +176,6 @@ final class InputDecoder {
             }
             return true;
         }
-        if (keyDigest != null && requireNonNull(sliceKeys).containsKey(keyDigest)) {
-            batch.getColumns().rollBackRow();
-            progress.duplicateCount++;
-            return true;
-        }
         Field eventTimeField = plan.eventTime();
         Object eventTime = eventTimeField == null ? null : row.getValue(eventTimeField);
         if (!tryReserveRowTimes()) {
@@ -211,11 +184,6 @@ final class InputDecoder {
         }
         if (!batch.tryCommitRow(partition, row.getRowBytes())) {
             return false;
-        }
-        // Only a row claims its key: an omitted record comes again, and a bad one may be sent again with a correction.
-        if (keyDigest != null) {
-            requireNonNull(sliceKeys)
-                    .addKey(keyDigest, getDecoder(cursor.getEncoding()).getSourceTimeMillis());
         }
         if (eventTime instanceof Long micros) {
             eventTimes.addEventTime(progressSlice, micros);
@@ -234,22 +202,15 @@ final class InputDecoder {
         return unreservedRowTimeCount < ROW_TIMES_PER_RESERVATION;
     }
 
-    /** Returns false if the job's filter rejects the record. */
-    private boolean tryDecodeRow(RecordEncoding encoding, ByteBuffer payload) throws InvalidValueException {
+    private void decodeRow(RecordEncoding encoding, ByteBuffer payload) throws InvalidValueException {
         int length = payload.remaining();
         row.startRow();
         RecordLimits.checkRecordSize(length);
         if (length > LARGE_PAYLOAD_BYTES) {
             acquireLargeRecordLock();
         }
-        int start = payload.arrayOffset() + payload.position();
-        if (program == null) {
-            getDecoder(encoding).decodeRecord(payload.array(), start, length, row);
-        } else if (!program.tryDecodeRecord(getDecoder(encoding), payload.array(), start, length)) {
-            return false;
-        }
+        getDecoder(encoding).decodeRecord(payload.array(), payload.arrayOffset() + payload.position(), length, row);
         row.endRow();
-        return true;
     }
 
     private RecordDecoder getDecoder(RecordEncoding encoding) {

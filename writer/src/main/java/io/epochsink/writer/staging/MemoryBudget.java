@@ -34,11 +34,6 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 4;
     }
 
-    /** Returns the limit for the deduplication keys of all jobs. */
-    long getKeyBytes() {
-        return heapBytes / 5;
-    }
-
     long getPlanCacheBytes() {
         return heapBytes / 16;
     }

@@ -6,10 +6,8 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.ThreadPools;
 import io.epochsink.storage.credentials.CredentialCache;
 import io.epochsink.storage.credentials.CredentialSource;
-import io.epochsink.writer.deduplication.KeyWindows;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -20,7 +18,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -34,16 +31,12 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     private static final ImmutableSortedMap<Long, Duration> LEAD_TIMES_BY_MIN_BYTES = ImmutableSortedMap.of(
             256L << 10, Duration.ofMillis(60), 1L << 20, Duration.ofMillis(200), 4L << 20, Duration.ofMillis(500));
 
-    private static final int MAX_KEY_READ_COUNT = 64;
-
     private final ObjectStorage storage;
     private final boolean ownsStorage;
     private final StagingTask.Resources resources;
     private final Set<StagingTask> pendingTasks = ConcurrentHashMap.newKeySet();
     /** It needs no shutdown, because its threads end when they are idle. */
     private final Executor probeExecutor = Executors.newCachedThreadPool(DaemonThreads.createFactory("state-probe"));
-
-    private final ExecutorService keyReadExecutor = ThreadPools.createElasticPool("key-read", MAX_KEY_READ_COUNT);
 
     private volatile boolean isClosed;
 
@@ -56,9 +49,7 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
                 new PlanCache(budget.getPlanCacheBytes(), decoders),
                 new HedgedUploader(),
                 new SecureRandom(),
-                new StateAccessCheck(storage, probeExecutor),
-                new KeyWindows(budget.getKeyBytes()),
-                keyReadExecutor);
+                new StateAccessCheck(storage, probeExecutor));
     }
 
     /** Returns a stager for the storage that Iceberg's standard properties describe. It performs no I/O. */
@@ -127,9 +118,6 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     @Override
     public void warmUp(Align align) {
         resources.stateAccess().checkAccess(align.getLayout());
-        if (align.hasRound()) {
-            resources.keyWindows().retainAssignedSlices(align);
-        }
         var unused = resources
                 .pool()
                 .runTasks(align, 1, () -> prepareJob(align))
@@ -148,7 +136,6 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
         isClosed = true;
         pendingTasks.forEach(task -> task.getResult().cancel(false));
         resources.pool().close();
-        keyReadExecutor.shutdown();
         resources.uploader().close();
         if (ownsStorage) {
             storage.close();

@@ -61,7 +61,7 @@ public final class RowEncoder {
     }
 
     /**
-     * Returns an encoder whose {@link #encodeValues} takes these columns, in this order. Other columns have their default value, or are null.
+     * Returns an encoder whose {@link #encodeValues} takes these columns, in this order. Other columns are null.
      *
      * @throws IllegalArgumentException if a name is unknown or repeated, or a required column is left out
      */
@@ -104,7 +104,7 @@ public final class RowEncoder {
     }
 
     /**
-     * Encodes values by column name. A column that is left out has its default value, or is null.
+     * Encodes values by column name. A column that is left out is null.
      *
      * @throws IllegalArgumentException if a name is unknown, or a value does not fit its column
      */

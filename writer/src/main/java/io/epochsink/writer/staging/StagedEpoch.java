@@ -3,7 +3,6 @@ package io.epochsink.writer.staging;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.InlineRows;
-import io.epochsink.protocol.v1.RecordSelection;
 import io.epochsink.protocol.v1.StagedFile;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +13,7 @@ import java.util.Set;
  * Stored files, and rows for the coordinator to store, that together hold the first records of each slice of a request, once each.
  *
  * @param eventTimes by slice, a summary of the job's event time column; empty if it has none
- * @param recordCounts by slice, how many of its first records are rows, dead letters, filtered or duplicates; absent means 0
+ * @param recordCounts by slice, how many of its first records are staged, as rows or dead letters; absent means 0
  * @param deadLetterCounts by slice, how many of those are dead letters; absent means 0
  * @param limit why records were omitted, if any were
  * @param unmatchedKeys the only names under which an added column would change a row; empty if they are unknown
@@ -30,8 +29,7 @@ public record StagedEpoch(
         EpochLimit limit,
         Optional<Set<String>> unmatchedKeys,
         ByteString matchedMappings,
-        RowTimes rowTimes,
-        RecordSelection selection) {
+        RowTimes rowTimes) {
     /** The result for a request without records. */
     public static final StagedEpoch EMPTY = new StagedEpoch(
             List.of(),
@@ -43,8 +41,7 @@ public record StagedEpoch(
             EpochLimit.EPOCH_LIMIT_FILES,
             Optional.of(Set.of()),
             ByteString.EMPTY,
-            RowTimes.EMPTY,
-            RecordSelection.getDefaultInstance());
+            RowTimes.EMPTY);
 
     public StagedEpoch(
             List<StagedFile> files,
@@ -72,8 +69,7 @@ public record StagedEpoch(
                 EpochLimit.EPOCH_LIMIT_FILES,
                 Optional.empty(),
                 ByteString.EMPTY,
-                RowTimes.EMPTY,
-                RecordSelection.getDefaultInstance());
+                RowTimes.EMPTY);
     }
 
     StagedEpoch withFiles(List<StagedFile> newFiles, List<StagedFile> newDeadLetterFiles) {
@@ -87,8 +83,7 @@ public record StagedEpoch(
                 limit,
                 unmatchedKeys,
                 matchedMappings,
-                rowTimes,
-                selection);
+                rowTimes);
     }
 
     public boolean isMemoryExhausted() {

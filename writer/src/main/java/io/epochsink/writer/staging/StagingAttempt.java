@@ -7,7 +7,6 @@ import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.Futures;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.writer.deduplication.EpochKeys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +38,6 @@ final class StagingAttempt {
     private final ObjectStorage storage;
     private final StagingMemory.Lease lease;
     private final long maxBytes;
-    private final EpochKeys keys;
     private final CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
     private final AtomicLong unstoredBytes = new AtomicLong();
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
@@ -60,7 +58,6 @@ final class StagingAttempt {
         this.lease = lease;
         this.maxBytes = maxBytes;
         memory = resources.memory();
-        keys = resources.keyWindows().beginStaging();
     }
 
     /** See {@link OpenEpoch#addRecords}. */
@@ -110,8 +107,8 @@ final class StagingAttempt {
 
     private synchronized <T> CompletableFuture<T> enqueueStep(
             StagingRequest part, Function<EpochEncoder, CompletableFuture<T>> step) {
-        CompletableFuture<T> future = lastStep.thenCompose(ignored -> loadKeys(part))
-                .thenCompose(ignored -> resources.pool().composeTask(part.align(), () -> step.apply(getEncoder(part))))
+        CompletableFuture<T> future = lastStep.thenCompose(
+                        ignored -> resources.pool().composeTask(part.align(), () -> step.apply(getEncoder(part))))
                 .whenComplete((value, failure) -> {
                     if (failure != null) {
                         failAttempt(Futures.unwrapError(failure));
@@ -121,29 +118,13 @@ final class StagingAttempt {
         return future.copy();
     }
 
-    private CompletableFuture<Void> loadKeys(StagingRequest part) {
-        if (part.keys().slicesWithRecords().isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
-        // A rewind of a window takes time, and this can be the event loop.
-        return resources
-                .pool()
-                .composeTask(
-                        part.align(),
-                        () -> keys.loadKeys(
-                                part.align(),
-                                part.keys(),
-                                new KeyFileReader(storage, part, resources.keyReadExecutor(), () -> isAbandoned)));
-    }
-
     private EpochEncoder getEncoder(StagingRequest part) {
         if (isAbandoned) {
             throw new CancellationException();
         }
         if (encoder == null) {
             StagingPlan plan = resources.plans().getPlan(part.align());
-            encoder = new EpochEncoder(
-                    plan, new EpochBuilder(plan, part.limits(), lease, maxBytes), resources.pool(), keys);
+            encoder = new EpochEncoder(plan, new EpochBuilder(plan, part.limits(), lease, maxBytes), resources.pool());
         }
         return encoder;
     }
@@ -183,17 +164,12 @@ final class StagingAttempt {
                 .withFiles(
                         dataFiles,
                         startUploads(part, batch.deadLetterFiles(), layout.getDeadLetterDataLocation(), extraRatio));
-        batch.keys()
-                .ifPresent(file ->
-                        startUpload(part, part.align().getKeyDirectory() + file.name(), file.content(), extraRatio));
         onEncoded.accept(staged);
         return combineUploads().thenApply(ignored -> staged);
     }
 
     private double computeExtraRequestRatio(StagingRequest part, EncodedEpoch lastBatch) {
-        int fileCount = lastBatch.files().size()
-                + lastBatch.deadLetterFiles().size()
-                + (lastBatch.keys().isPresent() ? 1 : 0);
+        int fileCount = lastBatch.files().size() + lastBatch.deadLetterFiles().size();
         return fileCount == 0 || lastBatch.getSizeBytes() > MAX_DUPLICATED_BYTES
                 ? 0
                 : Math.max(0, part.extraRequestCount() - usedExtraRequestCount) / fileCount;
@@ -214,40 +190,35 @@ final class StagingAttempt {
     private List<StagedFile> startUploads(
             StagingRequest part, List<EncodedFile> files, String dataLocation, double extraRequestRatio) {
         Align align = part.align();
+        ObjectStorage tableStorage = storage.withProperties(align.getLayout().getStoragePropertiesList());
         StagedFileNames names = new StagedFileNames(align.getRound(), part.epoch(), part.memberIndex());
         String directory = StagedFileNames.getStagingLocation(dataLocation, align.getJobUuid());
+        Runnable onProgress = part.onProgress();
         List<StagedFile> stagedFiles = new ArrayList<>(files.size());
         for (EncodedFile file : files) {
             String name = names.createName(resources.random().nextLong());
-            startUpload(part, directory + name, file.content(), extraRequestRatio);
+            int sizeBytes = file.content().length;
+            unstoredBytes.addAndGet(sizeBytes);
+            uploads.add(resources
+                    .uploader()
+                    .uploadObject(
+                            align.getJobUuid(),
+                            tableStorage,
+                            directory + name,
+                            file.content(),
+                            extraRequestRatio,
+                            this::permitUploadAttempt)
+                    .whenComplete((ignored, failure) -> {
+                        unstoredBytes.addAndGet(-sizeBytes);
+                        if (failure == null) {
+                            onProgress.run();
+                        } else if (!(failure instanceof CancellationException)) {
+                            result.completeExceptionally(failure);
+                        }
+                    }));
             stagedFiles.add(file.description().toBuilder().setName(name).build());
         }
         return stagedFiles;
-    }
-
-    private void startUpload(StagingRequest part, String location, byte[] content, double extraRequestRatio) {
-        Align align = part.align();
-        ObjectStorage tableStorage = storage.withProperties(align.getLayout().getStoragePropertiesList());
-        Runnable onProgress = part.onProgress();
-        int sizeBytes = content.length;
-        unstoredBytes.addAndGet(sizeBytes);
-        uploads.add(resources
-                .uploader()
-                .uploadObject(
-                        align.getJobUuid(),
-                        tableStorage,
-                        location,
-                        content,
-                        extraRequestRatio,
-                        this::permitUploadAttempt)
-                .whenComplete((ignored, failure) -> {
-                    unstoredBytes.addAndGet(-sizeBytes);
-                    if (failure == null) {
-                        onProgress.run();
-                    } else if (!(failure instanceof CancellationException)) {
-                        result.completeExceptionally(failure);
-                    }
-                }));
     }
 
     private boolean permitUploadAttempt(int failureCount) {

@@ -1,26 +1,22 @@
 package io.epochsink.writer.staging;
 
 import com.google.common.base.Suppliers;
-import io.epochsink.parquet.ColumnBatch;
 import io.epochsink.parquet.FileSizeBounds;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
-import io.epochsink.writer.expression.RecordProgram;
 import io.epochsink.writer.record.ColumnNames;
 import io.epochsink.writer.record.ColumnUnits;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.JsonBinding;
 import io.epochsink.writer.record.JsonDecoder;
-import io.epochsink.writer.record.KeyDigester;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.RowDecoder;
 import io.epochsink.writer.record.UnmatchedKeys;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * Everything that staging derives from a job and its table's layout. It is compiled once and shared between threads.
  *
  * @param eventTime null if the job has no event time column
- * @param keyColumns empty if the job has no deduplication
- * @param program null if the job has no filter and no computed column
  * @param maxDecodedFileBytes the decoded size at which a partition starts another file
  */
 record StagingPlan(
@@ -48,8 +42,6 @@ record StagingPlan(
         Field root,
         Partitioner partitioner,
         @Nullable Field eventTime,
-        List<Field> keyColumns,
-        @Nullable RecordProgram program,
         ParquetLayout parquetLayout,
         FileSizeBounds sizeBounds,
         long maxDecodedFileBytes) {
@@ -78,8 +70,6 @@ record StagingPlan(
                         layout.getRenamedEventTimeColumn().isEmpty()
                                 ? spec.getEventTimeColumn()
                                 : layout.getRenamedEventTimeColumn()),
-                KeyDigester.resolveColumns(spec, layout, root),
-                spec.hasExpressions() ? compileProgram(spec, layout, root, parquetLayout) : null,
                 parquetLayout,
                 FileSizeBounds.computeBounds(parquetLayout),
                 Math.min(targetFileBytes, MAX_DECODED_FILE_BYTES));
@@ -96,17 +86,10 @@ record StagingPlan(
                 spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN
                         ? sourceDecoders.get().apply(row)
                         : new JsonDecoder(spec, jsonBinding, row, new UnmatchedKeys());
-            case ROW -> new RowDecoder(program == null ? List.of() : program.getComputedColumns());
+            case ROW -> new RowDecoder();
             case SOURCE_DEFINED -> sourceDecoders.get().apply(row);
             case REJECTED -> throw new IllegalArgumentException("Cannot decode a record of encoding " + encoding);
         };
-    }
-
-    private static RecordProgram compileProgram(
-            JobSpec spec, TableLayout layout, Field root, ParquetLayout parquetLayout) {
-        RecordProgram program = new RecordProgram(spec, layout, root);
-        program.checkConstants(new RowBuilder(root, new ColumnBatch(parquetLayout), () -> {}));
-        return program;
     }
 
     private static @Nullable Field findEventTime(Schema schema, Field root, String columnName) {

@@ -1,7 +1,6 @@
 package io.epochsink.writer.staging;
 
 import io.epochsink.protocol.v1.Align;
-import io.epochsink.writer.deduplication.KeyPositions;
 import java.util.List;
 
 /**
@@ -20,29 +19,14 @@ public record StagingRequest(
         List<StagingInput> inputs,
         StagingLimits limits,
         double extraRequestCount,
-        Runnable onProgress,
-        KeyPositions keys) {
-    public StagingRequest(
-            Align align,
-            int memberIndex,
-            long epoch,
-            List<StagingInput> inputs,
-            StagingLimits limits,
-            double extraRequestCount,
-            Runnable onProgress) {
-        this(align, memberIndex, epoch, inputs, limits, extraRequestCount, onProgress, KeyPositions.NONE);
-    }
+        Runnable onProgress) {
 
     public StagingRequest(Align align, int memberIndex, long epoch, List<StagingInput> inputs, StagingLimits limits) {
         this(align, memberIndex, epoch, inputs, limits, 0, () -> {});
     }
 
     public StagingRequest withInputs(List<StagingInput> newInputs) {
-        return new StagingRequest(align, memberIndex, epoch, newInputs, limits, extraRequestCount, onProgress, keys);
-    }
-
-    public StagingRequest withKeys(KeyPositions newKeys) {
-        return new StagingRequest(align, memberIndex, epoch, inputs, limits, extraRequestCount, onProgress, newKeys);
+        return new StagingRequest(align, memberIndex, epoch, newInputs, limits, extraRequestCount, onProgress);
     }
 
     long getPayloadBytes() {

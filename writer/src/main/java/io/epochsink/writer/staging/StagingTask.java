@@ -2,13 +2,10 @@ package io.epochsink.writer.staging;
 
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.writer.deduplication.KeyWindows;
-import io.epochsink.writer.deduplication.StaleKeysException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,9 +24,7 @@ final class StagingTask {
             PlanCache plans,
             HedgedUploader uploader,
             SecureRandom random,
-            StateAccessCheck stateAccess,
-            KeyWindows keyWindows,
-            Executor keyReadExecutor) {}
+            StateAccessCheck stateAccess) {}
 
     /** Covers the first file and the first reservation step of a narrow table. */
     static final long MIN_LEASE_BYTES = 64 << 10;
@@ -98,7 +93,7 @@ final class StagingTask {
         if (failure instanceof EpochEncoder.LeaseTooSmallException tooSmall) {
             firstRecordBytes = tooSmall.requiredBytes;
             requestLease();
-        } else if (failure instanceof StaleKeysException || (failure instanceof CancellationException && isProbe)) {
+        } else if (failure instanceof CancellationException && isProbe) {
             requestLease();
         } else {
             result.completeExceptionally(failure);

@@ -18,7 +18,6 @@ import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.CompletedEpoch;
-import io.epochsink.table.api.KeyHistories;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -173,7 +172,6 @@ public final class PendingEpoch {
         if (Arrays.stream(endFingerprints).anyMatch(fingerprint -> fingerprint != 0)) {
             Arrays.stream(endFingerprints).forEach(checkpoint::addEndFingerprints);
         }
-        KeyHistories.applySelections(job, previous, reports, checkpoint);
         new EpochTimes(job, previous, reports, closedUnixMillis, loop.getUnixMillis()).setTimes(checkpoint);
         return new CompletedEpoch(job, previous, checkpoint.build(), closedUnixMillis, List.copyOf(reports));
     }

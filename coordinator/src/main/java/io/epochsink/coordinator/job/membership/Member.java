@@ -7,19 +7,15 @@ import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.BacklogStatus;
 import io.epochsink.protocol.v1.JobState;
-import io.epochsink.protocol.v1.KeyHistory;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.SourceCoverage;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterStatus;
-import io.epochsink.table.api.KeyHistories;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /**
  * One writer's part in one round: its slices, and the offset at which each must continue.
@@ -33,7 +29,6 @@ public final class Member {
     private final int[] slices;
     private final long[] nextOffsets;
     private final List<Long> resumeFingerprints;
-    private final Map<Integer, KeyHistory> resumeKeyHistories = new TreeMap<>();
     private long reportedEpoch;
     private long logBytes;
     private long maxLogBytes;
@@ -56,10 +51,6 @@ public final class Member {
                 .toList();
         resumeFingerprints = fingerprints.stream().allMatch(fingerprint -> fingerprint == 0) ? List.of() : fingerprints;
         reportedEpoch = job.getCommitted().getEpoch();
-        if (job.getSpec().hasDeduplication()) {
-            slices.forEach(slice -> resumeKeyHistories.put(slice, KeyHistories.getHistory(job.getCommitted(), slice)));
-            resumeKeyHistories.values().removeIf(history -> history.getEndIndex() == 0);
-        }
     }
 
     long getReportedEpoch() {
@@ -71,8 +62,7 @@ public final class Member {
                 .setWriterId(session.writerId)
                 .setJoinSequence(session.joinSequence)
                 .setMemberIndex(index)
-                .addAllResumeFingerprints(resumeFingerprints)
-                .putAllResumeKeyHistories(resumeKeyHistories);
+                .addAllResumeFingerprints(resumeFingerprints);
         for (int position = 0; position < slices.length; position++) {
             assignment.addSlices(slices[position]).addResumeOffsets(nextOffsets[position]);
         }

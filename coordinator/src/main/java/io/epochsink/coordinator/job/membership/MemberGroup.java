@@ -33,7 +33,6 @@ public final class MemberGroup {
     public final boolean isDeclared;
 
     private final boolean hasDeadLetterTable;
-    private final SelectionValidator selections;
 
     private StagingStep step = StagingStep.STAGING_STEP_UNSPECIFIED;
 
@@ -50,7 +49,6 @@ public final class MemberGroup {
         this.isDeclared = isDeclared;
         hasDeadLetterTable = !job.getLayout().getDeadLetterDataLocation().isEmpty();
 
-        selections = new SelectionValidator(job, members);
         lastAdvanceNanos = nowNanos;
     }
 
@@ -81,10 +79,9 @@ public final class MemberGroup {
                                     + part.getDeadLetterFilesCount()
                                     + part.getInlineRowsCount()
                                     + part.getPeerReportsCount()
-                                    + (part.hasSelection() ? 1 : 0)
                             > 0) {
-                return Optional.of("The peer report of writer " + part.getWriterId()
-                        + " has files, inline_rows, a selection or peer_reports");
+                return Optional.of(
+                        "The peer report of writer " + part.getWriterId() + " has files, inline_rows or peer_reports");
             }
             for (SliceRange range : part.getRangesList()) {
                 recordCount += range.getRecordCount();
@@ -105,16 +102,12 @@ public final class MemberGroup {
                                     budget.getMaxFileCount(),
                                     budget.getMaxInlineBytes()));
         }
-        long storedCount = recordCount
-                - report.getSelection().getFilteredCount()
-                - report.getSelection().getDuplicateCount();
-        return selections.findValidationError(report).or(() -> findFileError(report, storedCount));
+        return findFileError(report, recordCount);
     }
 
     /** Advances the members past a valid report. Returns a report for each member; the first has the files. */
     public List<Report> acceptReport(Report report) {
         List<Report> parts = splitReport(report);
-        selections.acceptReport(report);
 
         for (int index = 0; index < members.size(); index++) {
             members.get(index).acceptReport(parts.get(index));

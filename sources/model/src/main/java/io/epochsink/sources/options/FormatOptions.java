@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * How a source's records become rows.
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
  * @param subject the registry subject from which a missing table is created; empty for {@code TOPIC-value}
  * @param schemaTexts the job's schema file, after the files that it imports, by name; empty if it has none
  * @param messageName the Protobuf message of the schema file or subject; empty for its first
- * @param inputs the metadata that the job reads without a column. Each is named by its mapping syntax after a {@code #}.
  */
 public record FormatOptions(
         Format format,
@@ -27,26 +25,22 @@ public record FormatOptions(
         Optional<String> subject,
         Map<String, String> schemaTexts,
         Optional<String> messageName,
-        List<ColumnMapping> mappings,
-        List<ColumnMapping> inputs) {
+        List<ColumnMapping> mappings) {
     public enum Format {
         JSON,
         AVRO,
         PROTOBUF
     }
 
-    public static final FormatOptions PLAIN_JSON = new FormatOptions(
-            Format.JSON, Optional.empty(), Optional.empty(), Map.of(), Optional.empty(), List.of(), List.of());
+    public static final FormatOptions PLAIN_JSON =
+            new FormatOptions(Format.JSON, Optional.empty(), Optional.empty(), Map.of(), Optional.empty(), List.of());
 
     static final String SCHEMA_FILE = "schema_file";
     /** Replaces {@link #SCHEMA_FILE} at submission, so that writers need no file. */
     static final String SCHEMA_TEXTS = "schema_texts";
 
-    /** Is derived at submission from the job's deduplication and expressions. */
-    static final String INPUTS = "record_inputs";
-
-    static final List<String> KEYS = List.of(
-            "format", "schema_registry_url", "schema_subject", SCHEMA_FILE, SCHEMA_TEXTS, "message", "mapping", INPUTS);
+    static final List<String> KEYS =
+            List.of("format", "schema_registry_url", "schema_subject", SCHEMA_FILE, SCHEMA_TEXTS, "message", "mapping");
 
     static FormatOptions parseOptions(OptionReader reader) {
         Format format = Format.valueOf(
@@ -73,12 +67,7 @@ public record FormatOptions(
                 reader.readText("schema_subject"),
                 schemaTexts,
                 messageName,
-                List.copyOf(mappings),
-                reader.readTexts(INPUTS).stream()
-                        .map(text -> ColumnMapping.parseMapping("#" + text, text)
-                                .filter(input -> input.origin() != ColumnMapping.Origin.VALUE)
-                                .orElseThrow(() -> reader.createError(INPUTS, "invalid input " + text)))
-                        .toList());
+                List.copyOf(mappings));
     }
 
     /** Returns the prefix {@code :.CONTEXT:} of a subject, or the empty string for one of the default context. */
@@ -101,7 +90,7 @@ public record FormatOptions(
 
     /** Returns whether a payload is a record's JSON text, whose keys are not mapped. */
     public boolean isPlainJson() {
-        return format == Format.JSON && mappings.isEmpty() && inputs.isEmpty();
+        return format == Format.JSON && mappings.isEmpty();
     }
 
     /** Returns whether only records can show that the path of {@code mapping} exists. A schema file describes only values. */
@@ -114,9 +103,9 @@ public record FormatOptions(
                 };
     }
 
-    /** Returns the inputs, and then the mappings that do not read the record's value. */
+    /** Returns the mappings that do not read the record's value. */
     public List<ColumnMapping> listMetadataMappings() {
-        return Stream.concat(inputs.stream(), mappings.stream())
+        return mappings.stream()
                 .filter(mapping -> mapping.origin() != ColumnMapping.Origin.VALUE)
                 .toList();
     }

@@ -15,7 +15,6 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -68,19 +67,6 @@ public final class SourceSpecs {
                 .addAllVersion3Options(parsed.listVersion3Options())
                 .addAllVersion4Options(parsed.listVersion4Options())
                 .setOptionsJson(options.toString())
-                .build();
-    }
-
-    /** Returns a resolved {@code kafka} spec whose payloads also carry {@code inputs}, which are in the syntax of a mapping. */
-    public static SourceSpec addInputs(SourceSpec spec, Collection<String> inputs) {
-        if (inputs.isEmpty()) {
-            return spec;
-        }
-        ObjectNode options = (ObjectNode) parseJson(spec);
-        inputs.forEach(options.putArray(FormatOptions.INPUTS)::add);
-        return spec.toBuilder()
-                .setOptionsJson(options.toString())
-                .setPayloadDigest(parseOptions(spec.getType(), options).computePayloadDigest())
                 .build();
     }
 

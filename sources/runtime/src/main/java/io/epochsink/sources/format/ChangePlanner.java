@@ -6,13 +6,10 @@ import io.epochsink.sources.binding.RecordBinding;
 import io.epochsink.sources.binding.TableBinder;
 import io.epochsink.sources.schema.SourceType;
 import io.epochsink.storage.DeadLetterReason;
-import io.epochsink.writer.record.ColumnNames;
-import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.SchemaChangeException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.iceberg.SchemaParser;
@@ -29,7 +26,7 @@ final class ChangePlanner {
     /** The time to plan a record is proportional to the size of the schema. This allows about 150 records at 1,000 fields. */
     private static final long MAX_PLANNED_SCHEMA_BYTES = 8 << 20;
 
-    private record Trial(PayloadReader reader, RowBuilder row, List<Field> computedColumns) {}
+    private record Trial(PayloadReader reader, RowBuilder row) {}
 
     private final JobBindings current;
     private final RowBuilder row;
@@ -126,7 +123,6 @@ final class ChangePlanner {
             trial.row.restartRow();
             trial.reader.setTopic(topic);
             Optional<TableLayout> nextLayout = trial.reader.readPayload(bytes, offset, length);
-            trial.computedColumns.forEach(trial.row::skipColumn);
             trial.row.endRow();
             return nextLayout;
         } catch (InvalidValueException failure) {
@@ -148,10 +144,7 @@ final class ChangePlanner {
         RowBuilder trialRow = row.createTrialBuilder(SchemaParser.fromJson(layout.getSchemaJson()));
         JobBindings bindings = new JobBindings(
                 current.spec, current.format, layout, trialRow.getRoot(), current.binder.getLastFieldId());
-        return new Trial(
-                new PayloadReader(bindings, trialRow),
-                trialRow,
-                new ColumnNames(layout.getFormerFieldsList()).listComputedColumns(trialRow.getRoot(), current.spec));
+        return new Trial(new PayloadReader(bindings, trialRow), trialRow);
     }
 
     private static String getIfChanged(String requested, String existing) {

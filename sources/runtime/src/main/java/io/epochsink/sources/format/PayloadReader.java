@@ -61,7 +61,6 @@ final class PayloadReader {
     private @Nullable CompiledValue lastValue;
     private Optional<TableLayout> nextLayoutOfKey = Optional.empty();
     private int valueStart;
-    private long sourceTimeMillis;
     private boolean removesRepeatedKeys;
     // See JsonDecoder.decodeDocument.
     private boolean hasReadInexactKey;
@@ -81,10 +80,6 @@ final class PayloadReader {
     /** See {@link JsonDecoder#hasReadInexactKey}. */
     boolean hasReadInexactKey() {
         return hasReadInexactKey;
-    }
-
-    long getSourceTimeMillis() {
-        return sourceTimeMillis;
     }
 
     UnmatchedKeys getUnmatchedKeys() {
@@ -144,7 +139,6 @@ final class PayloadReader {
         }
         TopicReaders current = readers;
         lastValue = null;
-        sourceTimeMillis = 0;
         nextLayoutOfKey = Optional.empty();
         input.startRecord(bytes, start, end - start);
         for (int index = 0; index < current.metadata.size(); index++) {
@@ -208,11 +202,6 @@ final class PayloadReader {
     }
 
     private ValueReader compileMetadata(ColumnMapping mapping) {
-        if (bindings.format.options().inputs().contains(mapping)) {
-            return mapping.origin() == ColumnMapping.Origin.TIMESTAMP
-                    ? () -> sourceTimeMillis = input.readFixed64()
-                    : () -> {};
-        }
         Field column = bindings.binder.getColumn(mapping);
         ValueReader text = () -> converter.writeText(column, input.bytes, input.position, input.end - input.position);
         if (PayloadEncoder.isDecodedKey(mapping, column.type)) {

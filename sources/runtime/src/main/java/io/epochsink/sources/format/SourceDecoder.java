@@ -3,7 +3,6 @@ package io.epochsink.sources.format;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
-import io.epochsink.writer.record.InputValues;
 import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.RecordDecoder;
 import io.epochsink.writer.record.RowBuilder;
@@ -15,11 +14,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Decodes the payloads of {@link PayloadEncoder}, and requests the changes of the table that they need. */
 final class SourceDecoder implements RecordDecoder {
-    private final JobBindings bindings;
     private final JobFormat format;
     private final Optional<SchemaFileTag> schemaFileTag;
     private final String schemaRefusal;
@@ -34,11 +31,9 @@ final class SourceDecoder implements RecordDecoder {
     private final Set<JobBindings.WriterSchema> schemasWithStoredAliases = new HashSet<>();
 
     private String topic = "";
-    private @Nullable PayloadInputReader inputReader;
 
     /** Every call of {@link #decodeRecord} must pass {@code row}. */
     SourceDecoder(JobBindings bindings, RowBuilder row) {
-        this.bindings = bindings;
         format = bindings.format;
         schemaFileTag = bindings.schemaFileTag;
         schemaRefusal = bindings.layout.getSchemaRefusal();
@@ -72,29 +67,10 @@ final class SourceDecoder implements RecordDecoder {
                 }
                 schemasWithStoredAliases.add(unchecked.get());
             }
-            throw tagFailure(failure, bytes, offset, length);
+            throw schemaFileTag
+                    .map(tag -> tag.tagFailure(failure, getRawBytes(ByteBuffer.wrap(bytes, offset, length))))
+                    .orElse(failure);
         }
-    }
-
-    /** Every call must pass the same {@code values}. */
-    @Override
-    public boolean tryReadInputs(byte[] bytes, int offset, int length, InputValues values)
-            throws InvalidValueException {
-        if (inputReader == null) {
-            inputReader = new PayloadInputReader(bindings, row, values);
-        }
-        try {
-            inputReader.readInputs(topic, bytes, offset, length);
-        } catch (InvalidValueException failure) {
-            throw tagFailure(failure, bytes, offset, length);
-        }
-        return true;
-    }
-
-    private InvalidValueException tagFailure(InvalidValueException failure, byte[] bytes, int offset, int length) {
-        return schemaFileTag
-                .map(tag -> tag.tagFailure(failure, getRawBytes(ByteBuffer.wrap(bytes, offset, length))))
-                .orElse(failure);
     }
 
     private void decodeOrRequestChange(byte[] bytes, int offset, int length) throws InvalidValueException {
@@ -126,11 +102,6 @@ final class SourceDecoder implements RecordDecoder {
                 && column != null
                 && !failure.mayFitWiderType()
                 && !(reader.hasReadInexactKey() && column.isInListOrMap());
-    }
-
-    @Override
-    public long getSourceTimeMillis() {
-        return reader.getSourceTimeMillis();
     }
 
     @Override

@@ -14,7 +14,6 @@ import io.epochsink.sources.schema.SourceType.Struct;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
-import io.epochsink.writer.record.JobFailureException;
 import io.epochsink.writer.record.JsonBinding;
 import io.epochsink.writer.record.Target;
 import io.epochsink.writer.record.Target.Route;
@@ -26,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.SchemaParser;
 import org.jspecify.annotations.Nullable;
 
@@ -58,17 +56,14 @@ public final class TableBinder {
         source.format()
                 .mappings()
                 .forEach(mapping -> routesByMapping.put(mapping, table.createRoute(mapping, spec.getTable())));
-        mappedColumns = Stream.concat(
-                        routesByMapping.values().stream().map(Route::column),
-                        table.names.listComputedColumns(root, spec).stream())
-                .collect(Collectors.toSet());
-        valueTarget = Target.createValueRoot(
+        mappedColumns = routesByMapping.values().stream().map(Route::column).collect(Collectors.toSet());
+        valueTarget = Target.createRoot(
                 root,
                 routesByMapping.entrySet().stream()
                         .filter(route -> route.getKey().origin() == ColumnMapping.Origin.VALUE)
                         .map(Map.Entry::getValue)
                         .toList(),
-                spec);
+                spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
         addsColumns = spec.getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN;
     }
 
@@ -77,7 +72,7 @@ public final class TableBinder {
         try {
             createBinder(spec, source, layout);
             return Optional.empty();
-        } catch (IllegalArgumentException | JobFailureException e) {
+        } catch (IllegalArgumentException e) {
             return Optional.of(String.valueOf(e.getMessage()));
         }
     }

@@ -159,7 +159,7 @@ public final class JobProgress {
             eventCountsByJob.forEach((name, eventCount) -> {
                 JobDetails job = jobs.getOrDefault(name, JobDetails.getDefaultInstance());
                 JobStatus status = job.getStatus();
-                long savedCount = status.getSavedRowCount() + status.getDeadLetterCount() + status.getDuplicateCount();
+                long savedCount = status.getSavedRowCount() + status.getDeadLetterCount();
                 if (savedCount < eventCount) {
                     unfinished.add(new Violation(
                             Promise.LIVENESS,

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * P2 and P3, and with resends P11 and P12: each snapshot that a reader saw holds exactly the records of the epochs committed up to it, and the rows
+ * P2 and P3: each snapshot that a reader saw holds exactly the records of the epochs committed up to it, and the rows
  * of outside clients, less the rows that those deleted. A fence or a compaction must leave the rows unchanged.
  */
 final class ContentCheck {
@@ -125,11 +125,6 @@ final class ContentCheck {
             for (int slice = 0; slice < endOffsets.length; slice++) {
                 counts.addRange(slice, startOffsets[slice], endOffsets[slice], -1);
                 addBadRecords(counts, job.getLoad(), slice, startOffsets[slice], endOffsets[slice], 1);
-                for (long offset : job.getLoad()
-                        .streamResendOffsets(slice, startOffsets[slice], endOffsets[slice])
-                        .toArray()) {
-                    counts.addRange(slice, offset, offset + 1, 1);
-                }
             }
         }
         for (long offset : outsideOffsets.subList(start.outsideRowCount(), end.outsideRowCount())) {

@@ -46,19 +46,16 @@ final class MetadataCheck {
     /** The request that adds an epoch sets the job's watermark property to that epoch and to the exact totals. */
     private void checkWatermarks() {
         long deadLetterCount = 0;
-        long duplicateCount = 0;
         for (CommittedEpoch epoch : job.getEpochs()) {
             long[] startOffsets = job.getEndOffsets(epoch.epoch() - 1);
             long recordCount = 0;
             for (int slice = 0; slice < startOffsets.length; slice++) {
                 recordCount += epoch.endOffsets()[slice];
-                duplicateCount += load.streamResendOffsets(slice, startOffsets[slice], epoch.endOffsets()[slice])
-                        .count();
                 deadLetterCount += load.streamBadOffsets(slice, startOffsets[slice], epoch.endOffsets()[slice])
                         .count();
             }
             if (job.isLastOfRequest(epoch)) {
-                checkWatermark(epoch, recordCount - deadLetterCount - duplicateCount, deadLetterCount);
+                checkWatermark(epoch, recordCount - deadLetterCount, deadLetterCount);
             }
         }
     }

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 
@@ -18,8 +17,6 @@ public final class EventVariations {
     private static final Duration NEW_KEY_INTERVAL = Duration.ofSeconds(10);
     private static final Duration BACKFILL_SPAN = Duration.ofDays(90);
     private static final List<Duration> CLOCK_ERRORS = List.of(Duration.ofSeconds(30), Duration.ofMinutes(30));
-
-    private static final int MAX_RESEND_DISTANCE = 1_000;
 
     private final String job;
     private final EventModel model;
@@ -73,29 +70,6 @@ public final class EventVariations {
             keys.add("event_time_hour");
         }
         return Maps.toMap(keys, key -> "v" + drawFraction(key, slice, offset));
-    }
-
-    boolean hasResends() {
-        return load.resendFraction() > 0 && isProduced;
-    }
-
-    /** Returns the offset of the row whose bytes the record at {@code offset} repeats. A tenth of the resends have the greatest distance. */
-    OptionalLong findResentOffset(int slice, long offset) {
-        if (!isDrawn("resend", load.resendFraction(), slice, offset)) {
-            return OptionalLong.empty();
-        }
-        double exponent = Math.min(1, drawFraction("distance", slice, offset) / 0.9);
-        long original = offset - (long) StrictMath.pow(MAX_RESEND_DISTANCE, exponent);
-        return original >= 0
-                        && !isDrawn("resend", load.resendFraction(), slice, original)
-                        && isRow(slice, original)
-                        && isRow(slice, offset)
-                ? OptionalLong.of(original)
-                : OptionalLong.empty();
-    }
-
-    private boolean isRow(int slice, long offset) {
-        return !model.isBadRecord(slice, offset) && !isDeadLetter(slice, offset);
     }
 
     boolean canMakeDeadLetters() {

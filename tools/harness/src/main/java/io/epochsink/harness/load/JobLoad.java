@@ -61,8 +61,7 @@ public record JobLoad(
 
     /** Returns the bytes that the source delivers for an event. */
     public byte[] encodeRecord(int slice, long offset) {
-        byte[] json =
-                encodeJson(slice, variations.findResentOffset(slice, offset).orElse(offset));
+        byte[] json = encodeJson(slice, offset);
         return source == Scenario.Source.JSONL ? JsonlFiles.padLine(json) : json;
     }
 
@@ -86,15 +85,6 @@ public record JobLoad(
                 ? LongStream.empty()
                 : LongStream.range(startOffset, endOffset)
                         .filter(offset -> model.isBadRecord(slice, offset) || variations.isDeadLetter(slice, offset));
-    }
-
-    /** Returns the offsets whose records repeat an earlier row, and so must be dropped as duplicates. */
-    public LongStream streamResendOffsets(int slice, long startOffset, long endOffset) {
-        return variations.hasResends()
-                ? LongStream.range(startOffset, endOffset)
-                        .filter(offset ->
-                                variations.findResentOffset(slice, offset).isPresent())
-                : LongStream.empty();
     }
 
     private byte[] encodeJson(int slice, long offset) {

@@ -105,8 +105,8 @@ public record RunPlan(Scenario scenario, long startUnixMs) {
     }
 
     private JobLoad createLoad(ObjectNode definition) {
-        // A generator, which stands in for every source here, refuses add_column and a window in time.
-        var spec = parseJobDefinition(definition.deepCopy().without(List.of("on_unknown_field", "deduplicate")))
+        // A generator, which stands in for every source here, refuses add_column.
+        var spec = parseJobDefinition(definition.deepCopy().without("on_unknown_field"))
                 .buildSpec(Instant.EPOCH);
         EventModel model = EventModel.fromSpec(spec);
         Scenario.Source source = getSource(spec.getName());

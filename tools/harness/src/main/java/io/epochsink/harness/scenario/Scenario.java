@@ -120,7 +120,6 @@ public record Scenario(
             int extraColumns,
             double wrongClockFraction,
             double newKeyFraction,
-            double resendFraction,
             List<Burst> noisyBursts) {
         public Load {
             checkArgument(
@@ -130,8 +129,8 @@ public record Scenario(
                     "added_slices is %s, which needs the source kafka",
                     addedSlices);
             checkArgument(
-                    source != Source.GENERATOR || wrongClockFraction + newKeyFraction + resendFraction == 0,
-                    "wrong_clock_fraction, new_key_fraction and resend_fraction need the source kafka or jsonl");
+                    source != Source.GENERATOR || wrongClockFraction + newKeyFraction == 0,
+                    "wrong_clock_fraction and new_key_fraction need the source kafka or jsonl");
         }
 
         public boolean hasNoisyJob() {

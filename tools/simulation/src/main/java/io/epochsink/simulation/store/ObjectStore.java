@@ -42,20 +42,6 @@ public final class ObjectStore {
     public record Row(int slice, long offset) {
         public static final List<String> EXTRA_KEYS = List.of("a", "b", "c");
 
-        /** A quarter of the records repeat the key of one that is up to 9 offsets earlier. */
-        public long getEventKey() {
-            return offset % 4 == 3 ? offset - 1 - offset / 4 % 9 : offset;
-        }
-
-        /** Applies to a job with a filter. */
-        public boolean isFiltered() {
-            return offset % 11 == 7;
-        }
-
-        public boolean isDeadLetter(TableLayout layout) {
-            return !layout.getDeadLetterDataLocation().isEmpty() && offset % 5 == 1;
-        }
-
         /** Returns the key that the record has beyond the table's first columns. */
         public Optional<String> findExtraKey() {
             return offset % 7 == 3 ? Optional.of(EXTRA_KEYS.get(slice % EXTRA_KEYS.size())) : Optional.empty();
@@ -65,9 +51,6 @@ public final class ObjectStore {
     private record StagedRows(List<Row> rows) {}
 
     public final SimulatedRecords records = new SimulatedRecords();
-
-    /** By location. They are never deleted. */
-    public final Map<String, byte[]> keyFiles = new HashMap<>();
 
     private final Scheduler scheduler;
     private final Map<String, Object> contents = new HashMap<>();

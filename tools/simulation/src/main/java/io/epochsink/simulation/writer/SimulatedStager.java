@@ -18,8 +18,6 @@ import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.ObjectStore;
 import io.epochsink.simulation.store.SimulatedInlineRows;
-import io.epochsink.writer.deduplication.KeyWindows;
-import io.epochsink.writer.deduplication.StaleKeysException;
 import io.epochsink.writer.staging.DescriptionBudget;
 import io.epochsink.writer.staging.EpochStager;
 import io.epochsink.writer.staging.OpenEpoch;
@@ -63,14 +61,15 @@ public record SimulatedStager(
         ObjectStore objects,
         int partitionCount,
         int columnCount,
-        Supplier<Duration> encodingTime,
-        KeyWindows keyWindows)
+        Supplier<Duration> encodingTime)
         implements EpochStager {
     /** The production stager discards encoded files when uploads fail and memory is short. */
     private static final double DISCARD_PROBABILITY = 0.01;
 
     private static final double EARLY_PART_PROBABILITY = 0.4;
     private static final Duration MAX_OPEN_EPOCH_TIME = Duration.ofSeconds(2);
+    /** In a job with a dead-letter table, one in this many offsets is a bad record. */
+    private static final int BAD_OFFSET_INTERVAL = 5;
 
     private static final ColumnStatistics COLUMN_STATISTICS = ColumnStatistics.newBuilder()
             .setFieldId(1)
@@ -89,18 +88,7 @@ public record SimulatedStager(
     @Override
     public CompletableFuture<StagedEpoch> stageEpoch(StagingRequest request, Consumer<StagedEpoch> onEncoded) {
         Staging staging = new Staging(request, onEncoded);
-        var unused = staging.selection.loadKeys().whenComplete((ignored, failure) -> {
-            if (failure != null) {
-                staging.result.completeExceptionally(failure);
-                return;
-            }
-            try {
-                staging.readRecords();
-            } catch (RuntimeException error) {
-                // The future would discard it. The production stager also fails its result.
-                staging.result.completeExceptionally(error);
-            }
-        });
+        staging.readRecords();
         return staging.result;
     }
 
@@ -143,7 +131,6 @@ public record SimulatedStager(
         public CompletableFuture<Void> addRecords(StagingRequest part) {
             checkState(!hasEnded, "A part was added to an epoch that has ended");
             CompletableFuture<Void> result = new CompletableFuture<>();
-            new SimulatedSelection(SimulatedStager.this, part).addSpeculativeKeys();
             isDiscarded |= !tryCopyRecords(part) || scheduler.drawChance(DISCARD_PROBABILITY);
             if (isDiscarded) {
                 result.cancel(false);
@@ -195,7 +182,6 @@ public record SimulatedStager(
 
     private final class Staging {
         final CompletableFuture<StagedEpoch> result = new CompletableFuture<>();
-        final SimulatedSelection selection;
         private final StagingRequest request;
         private final Consumer<StagedEpoch> onEncoded;
         private final RecordCursor cursor;
@@ -210,7 +196,6 @@ public record SimulatedStager(
             this.onEncoded = onEncoded;
             this.request = request;
             cursor = request.openCursor();
-            selection = new SimulatedSelection(SimulatedStager.this, request);
             descriptions = new DescriptionBudget(request.limits(), Long.MAX_VALUE);
         }
 
@@ -224,9 +209,8 @@ public record SimulatedStager(
                     }
                 }
                 cursor.close();
-                selection.finishRecords();
                 uploadFiles();
-            } catch (UncheckedIOException | StaleKeysException error) {
+            } catch (UncheckedIOException error) {
                 result.completeExceptionally(error);
             }
         }
@@ -237,11 +221,9 @@ public record SimulatedStager(
                     .equals(ByteBuffer.wrap(SimulatedApplication.encodePayload(row.slice(), row.offset())))) {
                 scheduler.reportViolation("P2: the log of " + machine + " replayed other bytes for " + row);
             }
-            if (!truncatedSlices.get(row.slice()) && selection.tryDropRecord(row)) {
-                recordCounts.merge(row.slice(), 1L, Long::sum);
-                return;
-            }
-            boolean isDeadLetter = row.isDeadLetter(request.align().getLayout());
+            boolean isDeadLetter =
+                    !request.align().getLayout().getDeadLetterDataLocation().isEmpty()
+                            && row.offset() % BAD_OFFSET_INTERVAL == 1;
             long partition = row.offset() % partitionCount;
             if (!isDeadLetter && !rowsByPartition.containsKey(partition) && !tryAddFile(partition)) {
                 truncatedSlices.set(row.slice());
@@ -252,9 +234,6 @@ public record SimulatedStager(
                         ? deadLetters
                         : rowsByPartition.computeIfAbsent(partition, key -> new ArrayList<>());
                 rows.add(row);
-                if (!isDeadLetter) {
-                    selection.addRow(row);
-                }
                 recordCounts.merge(row.slice(), 1L, Long::sum);
             }
         }
@@ -301,9 +280,8 @@ public record SimulatedStager(
                             .flatMap(row -> row.findExtraKey().stream())
                             .collect(Collectors.toCollection(TreeSet::new))),
                     ByteString.EMPTY,
-                    RowTimes.EMPTY,
-                    selection.getSelection());
-            if (rowsByLocation.isEmpty() && !selection.hasFile()) {
+                    RowTimes.EMPTY);
+            if (rowsByLocation.isEmpty()) {
                 result.complete(staged);
                 return;
             }
@@ -318,7 +296,6 @@ public record SimulatedStager(
             network.openChannel(network.isBlocked(job, Network.STORE) ? job : machine, Network.STORE)
                     .send(() -> {
                         rowsByLocation.forEach(objects::putFile);
-                        selection.storeFile();
                         network.openChannel(Network.STORE, machine).send(() -> result.complete(staged));
                     });
         }

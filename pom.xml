@@ -30,7 +30,6 @@
     <module>sources/replay</module>
     <module>coordinator</module>
     <module>admin</module>
-    <module>history</module>
     <module>testing/expected-failures</module>
     <module>testing/support</module>
     <module>tools/ports</module>
@@ -171,11 +170,6 @@
       <dependency>
         <groupId>io.epochsink</groupId>
         <artifactId>epochsink-source-model</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>io.epochsink</groupId>
-        <artifactId>epochsink-history</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -38,11 +38,6 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-history</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-replay</artifactId>
       <scope>test</scope>
     </dependency>

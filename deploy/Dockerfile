@@ -13,5 +13,5 @@ ENV PATH=/opt/epochsink/bin:$PATH \
 USER 10001:10001
 VOLUME /var/lib/epochsink
 # Writers and administration, Raft, HTTP.
-EXPOSE 7401 7402 7403 7404
+EXPOSE 7401 7402 7403
 ENTRYPOINT ["epochsink"]

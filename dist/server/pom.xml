@@ -37,10 +37,6 @@
     </dependency>
     <dependency>
       <groupId>io.epochsink</groupId>
-      <artifactId>epochsink-history</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.epochsink</groupId>
       <artifactId>epochsink-replay</artifactId>
     </dependency>
     <dependency>

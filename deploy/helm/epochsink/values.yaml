@@ -14,9 +14,6 @@ secrets:
   writerTls: epochsink-writer-tls
   compactorTls: epochsink-compactor-tls
   adminTls: epochsink-admin-tls
-  historyTls: epochsink-history-tls
-  # Has the file `token`, whose content clients of the history endpoint send.
-  historyToken: epochsink-history-token
 
 # No process has a CPU limit, because throttling pauses it, which others take for a failure.
 coordinators:
@@ -50,15 +47,6 @@ compactors:
   resources:
     requests: {cpu: "2", memory: 3Gi, ephemeral-storage: 4Gi}
     limits: {memory: 3Gi}
-
-# The read-only catalog for streams and time travel, at https://epochsink-history:7404. It is off by default, because its
-# pods cannot start without secrets.historyTls and secrets.historyToken. Create those, and set 2 replicas.
-history:
-  replicas: 0
-  javaOptions: ""
-  resources:
-    requests: {cpu: 250m, memory: 1280Mi}
-    limits: {memory: 1280Mi}
 
 # The text of job files, as from `--set-file jobs.NAME=FILE`. Each install or upgrade submits or updates them, and deletes none.
 jobs: {}

@@ -18,7 +18,7 @@ spec:
 
 {{/*
 A pod's spec, which ends inside its only container. It takes root, role, tlsSecret and javaOptions, and the optional
-catalogSecret, kafkaSecret, tokenSecret, hasVolumeClaim and jobsConfigMap.
+catalogSecret, kafkaSecret, hasVolumeClaim and jobsConfigMap.
 */}}
 {{- define "epochsink.pod" -}}
 serviceAccountName: {{ .root.Values.serviceAccountName | quote }}
@@ -35,7 +35,7 @@ volumes:
   {{- if not .hasVolumeClaim }}
   - {name: data, emptyDir: {}}
   {{- end }}
-  {{- $secrets := dict "tls" .tlsSecret "catalog" .catalogSecret "kafka" .kafkaSecret "token" .tokenSecret }}
+  {{- $secrets := dict "tls" .tlsSecret "catalog" .catalogSecret "kafka" .kafkaSecret }}
   {{- range $name, $secret := $secrets }}
   {{- if $secret }}
   - {name: {{ $name }}, secret: {secretName: {{ $secret | quote }}, defaultMode: 0440}}

@@ -3,7 +3,6 @@
 import json
 import os
 import re
-import shutil
 import ssl
 import subprocess
 from contextlib import ExitStack
@@ -20,14 +19,14 @@ JOB_TEXT = "name: parcels\ntable: analytics.events\npool: main\nsource: {type: g
 
 def render_chart(directory: Path, job_text: str) -> dict[tuple[str, str], dict]:
     (directory / "job.yaml").write_text(job_text)
-    values = "--set=coordinators.replicas=1,writers.zones={a,b},secrets.kafka=epochsink-kafka,history.replicas=1"
+    values = "--set=coordinators.replicas=1,writers.zones={a,b},secrets.kafka=epochsink-kafka"
     chart = REPOSITORY / "deploy/helm/epochsink"
     text = subprocess.check_output(["helm", "template", chart, values, f"--set-file=jobs.parcels={directory}/job.yaml"])
     return {(item["kind"], item["metadata"]["name"]): item for item in yaml.safe_load_all(text) if item}
 
 
 def start_container(resources: dict, key: tuple[str, str], directory: Path, ports: list[int]) -> subprocess.Popen:
-    """Replace the pod's mounts by directories, and its ports 7401 to 7404 by `ports` on loopback."""
+    """Replace the pod's mounts by directories, and its ports 7401 to 7403 by `ports` on loopback."""
     pod = resources[key]["spec"]["template"]["spec"]
     (container,) = pod["containers"]
     root = directory / key[1]
@@ -57,31 +56,16 @@ def start_container(resources: dict, key: tuple[str, str], directory: Path, port
     return subprocess.Popen([localize_text(word) for word in command], env=environment)
 
 
-def fetch_readiness(port: int, path: str = "/readyz") -> int | None:
+def fetch_readiness(port: int) -> int | None:
     """Like Kubernetes, do not verify the certificate. Return None while nothing listens."""
     connection = HTTPSConnection("127.0.0.1", port, timeout=5, context=ssl._create_unverified_context())
     try:
-        connection.request("GET", path)
+        connection.request("GET", "/readyz")
         return connection.getresponse().status
     except OSError:
         return None
     finally:
         connection.close()
-
-
-def test_values_of_release_0_4_0_need_no_further_secret(tmp_path: Path) -> None:
-    def list_secret_names() -> set[str]:
-        return set(re.findall(r'secretName: "(.*?)"', subprocess.check_output(["helm", "template", chart], text=True)))
-
-    chart = shutil.copytree(REPOSITORY / "deploy/helm/epochsink", tmp_path / "chart")
-    expected = {f"epochsink-{name}" for name in ("catalog", "coordinator-tls", "writer-tls", "compactor-tls")}
-    assert list_secret_names() == expected
-
-    # `helm upgrade --reuse-values` replaces the chart's defaults by those of the installed release.
-    values = yaml.safe_load((chart / "values.yaml").read_text())
-    del values["history"], values["secrets"]["historyTls"], values["secrets"]["historyToken"]
-    (chart / "values.yaml").write_text(yaml.safe_dump(values))
-    assert list_secret_names() == expected
 
 
 def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) -> None:
@@ -100,10 +84,6 @@ def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) ->
     run_launcher("credentials", "issue", "pki/pool", "--ca=pki/ca", "--role=writer", "--job=*")
     run_launcher("credentials", "issue", "pki/compaction", "--ca=pki/ca", "--role=compactor")
     directories = {"coordinator": "coordinator", "admin": "admin", "writer": "pool", "compactor": "compaction"}
-    directories["history"] = "history"
-    run_launcher("credentials", "issue", "pki/history", "--ca=pki/ca", "--role=monitor", "--host=epochsink-history")
-    (tmp_path / "epochsink-history-token").mkdir()
-    (tmp_path / "epochsink-history-token/token").write_text("0123456789abcdef")
     for role, name in directories.items():
         (tmp_path / f"epochsink-{role}-tls").symlink_to(f"pki/{name}")
     catalog_file = tmp_path / "epochsink-catalog/catalog.properties"
@@ -122,10 +102,6 @@ def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) ->
         for name, port in http_ports.items():
             processes.append(start_container(resources, ("Deployment", name), tmp_path, [*ports, port]))
         wait_until(lambda: fetch_readiness(http_ports["writer-a"]) == 503, "a writer without coordinators is not ready")
-        history_port = reserve_port()
-        processes.append(start_container(resources, ("Deployment", "history"), tmp_path, [*ports, 0, history_port]))
-        wait_until(lambda: fetch_readiness(history_port, "/healthz") == 200, "the history endpoint is ready")
-        assert fetch_readiness(history_port, "/v1/config") == 401
         key = ("StatefulSet", "coordinator")
         processes.append(start_container(resources, key, tmp_path, [*ports, reserve_port()]))
         wait_until(lambda: fetch_readiness(http_ports["writer-a"]) == 200, "a writer without jobs is ready")
@@ -143,4 +119,4 @@ def test_containers_submit_run_and_update_a_job(tmp_path: Path, reserve_port) ->
         run_launcher("job", "delete", "parcels", f"--coordinators=127.0.0.1:{ports[0]}", "--tls-directory=pki/admin")
         submit_jobs(JOB_TEXT.replace("100}", "100, slices: 7}"), expected_exit_code=1)
         assert get_status()["phase"] == "failed"
-        assert [process.poll() for process in processes] == [None] * 6
+        assert [process.poll() for process in processes] == [None] * 5

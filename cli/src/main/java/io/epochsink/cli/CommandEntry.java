@@ -20,14 +20,6 @@ record CommandEntry(String name, String className, String summary) {
                     "compactor",
                     "io.epochsink.compaction.CompactorCommand",
                     "Compact small files on behalf of the coordinators"),
-            new CommandEntry(
-                    "history",
-                    "io.epochsink.history.HistoryCommand",
-                    "Serve the commit logs of tables as a read-only Iceberg catalog"),
-            new CommandEntry(
-                    "consumer",
-                    "io.epochsink.history.ConsumerCommand",
-                    "Create, list, update or delete the views that streams read"),
             new CommandEntry("table-sim", "io.epochsink.tablesim.TableSimCommand", "Run the simulated table service"),
             new CommandEntry(
                     "apply",
@@ -55,12 +47,6 @@ record CommandEntry(String name, String className, String summary) {
                     "table status",
                     "io.epochsink.admin.TableStatusCommand",
                     "Show a table's files, compaction backlog and maintenance"),
-            new CommandEntry(
-                    "table periods",
-                    "io.epochsink.history.PeriodsCommand",
-                    "List the complete hours of a table, with their snapshots"),
-            new CommandEntry(
-                    "table retain", "io.epochsink.history.RetainCommand", "Keep the state of a billed hour readable"),
             new CommandEntry(
                     "table accept-snapshot",
                     "io.epochsink.admin.AcceptSnapshotCommand",

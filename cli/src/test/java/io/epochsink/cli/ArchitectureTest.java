@@ -59,7 +59,6 @@ class ArchitectureTest {
             sources.schema      | sources.options writer.record
             sources.binding     | sources.options sources.schema writer.record storage
             admin               | monitoring sources.options sources.events sources.binding sources.schema storage table.api table.definition
-            history             | monitoring storage table
             replay              | admin sources writer table storage parquet
             cli                 | monitoring
             tablesim            | ''

@@ -1,10 +1,6 @@
 package io.epochsink.monitoring;
 
-import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Peer;
-import io.epochsink.protocol.security.Role;
-import io.epochsink.protocol.security.TlsCredentials;
-import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.runtime.EvictableConnections;
 import io.grpc.netty.shaded.io.netty.bootstrap.ServerBootstrap;
@@ -35,12 +31,10 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.EnumSet;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
@@ -48,10 +42,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * Serves one HTTP request on each connection. A connection has no thread until its request is complete, and idle ones are
  * evicted, so that no client can keep a probe waiting. The JDK's server permits neither.
  */
-public final class HttpPort implements AutoCloseable {
+final class HttpPort implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
     private static final int MAX_THREAD_COUNT = 256;
     /** A browser sends the cookies of every service on the host, which can exceed Netty's default of 8 KiB. */
@@ -73,12 +65,9 @@ public final class HttpPort implements AutoCloseable {
             .withZone(ZoneOffset.UTC);
 
     /** It runs on a thread of its own, and may block. */
-    public interface Handler {
-        HttpResponse handleRequest(Request request);
+    interface Handler {
+        HttpResponse handleRequest(String method, String uri, Peer peer);
     }
-
-    /** {@code authorization} is the value of that header, or empty. */
-    public record Request(String method, String uri, String authorization, Peer peer) {}
 
     private final EventLoopGroup networkThread =
             new MultiThreadIoEventLoopGroup(1, DaemonThreads.createFactory("http-network"), NioIoHandler.newFactory());
@@ -88,20 +77,15 @@ public final class HttpPort implements AutoCloseable {
     private final EvictableConnections activeConnections =
             new EvictableConnections("HTTP connections with an unread response");
     private final Optional<SSLContext> tlsContext;
-    private final TransportSecurity security;
     private final Handler handler;
     private int port;
 
-    public HttpPort(TransportSecurity security, Handler handler) throws IOException {
-        Optional<TlsCredentials> credentials = security.getCredentials();
-        tlsContext = credentials.isPresent() ? Optional.of(createTlsContext(credentials.get())) : Optional.empty();
-        this.security = security;
+    HttpPort(Optional<SSLContext> tlsContext, Handler handler) {
+        this.tlsContext = tlsContext;
         this.handler = handler;
     }
 
-    /** Listens on a {@code HOST:PORT}. If that fails, the port is closed. */
-    public void bind(String listenAddress) throws IOException {
-        InetSocketAddress address = Addresses.resolve(security.checkAddress(listenAddress));
+    void bind(InetSocketAddress address) throws IOException {
         ChannelFuture binding = new ServerBootstrap()
                 .group(networkThread)
                 .channel(NioServerSocketChannel.class)
@@ -117,14 +101,12 @@ public final class HttpPort implements AutoCloseable {
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
-            close();
-            throw new IOException(
-                    "cannot listen on " + listenAddress + ": " + binding.cause().getMessage(), binding.cause());
+            throw new IOException(binding.cause().getMessage(), binding.cause());
         }
         port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     }
 
-    public int getPort() {
+    int getPort() {
         return port;
     }
 
@@ -137,19 +119,6 @@ public final class HttpPort implements AutoCloseable {
     public void close() {
         networkThread.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
         executor.shutdownNow();
-    }
-
-    private static SSLContext createTlsContext(TlsCredentials credentials) throws IOException {
-        try {
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(
-                    new KeyManager[] {credentials.getKeyManager()},
-                    new TrustManager[] {credentials.createTrustManager(EnumSet.allOf(Role.class))},
-                    null);
-            return context;
-        } catch (GeneralSecurityException error) {
-            throw new IOException("cannot initialize TLS", error);
-        }
     }
 
     private static HttpServerCodec createCodec() {
@@ -213,9 +182,8 @@ public final class HttpPort implements AutoCloseable {
             SslHandler tls = context.pipeline().get(SslHandler.class);
             Peer peer =
                     tls == null ? Peer.PLAINTEXT : Peer.fromSession(tls.engine().getSession());
-            Request parsed = new Request(
-                    request.method().name(), request.uri(), request.headers().get("Authorization", ""), peer);
-            executor.execute(() -> sendResponse(handler.handleRequest(parsed)));
+            executor.execute(
+                    () -> sendResponse(handler.handleRequest(request.method().name(), request.uri(), peer)));
         }
 
         @Override

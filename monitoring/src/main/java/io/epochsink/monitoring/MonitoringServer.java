@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Peer;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.security.TlsCredentials;
@@ -19,14 +20,19 @@ import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,17 +50,26 @@ public final class MonitoringServer implements AutoCloseable {
     private final Monitored monitored;
     private final PrometheusRegistry registry = new PrometheusRegistry();
 
-    private MonitoringServer(TransportSecurity security, Monitored monitored) throws IOException {
+    private MonitoringServer(Optional<SSLContext> tlsContext, Monitored monitored) {
         this.monitored = monitored;
-        port = new HttpPort(security, request -> handleRequest(request.method(), request.uri(), request.peer()));
+        port = new HttpPort(tlsContext, this::handleRequest);
     }
 
     /** Starts a server on {@code listenAddress}, which is a {@code HOST:PORT}. */
     public static MonitoringServer start(String listenAddress, TransportSecurity security, Monitored monitored)
             throws IOException {
-        MonitoringServer monitoring = new MonitoringServer(security, monitored);
-        monitoring.registerMetrics(security.getCredentials());
-        monitoring.port.bind(listenAddress);
+        InetSocketAddress address = Addresses.resolve(security.checkAddress(listenAddress));
+        Optional<TlsCredentials> credentials = security.getCredentials();
+        MonitoringServer monitoring = new MonitoringServer(
+                credentials.isPresent() ? Optional.of(createTlsContext(credentials.get())) : Optional.empty(),
+                monitored);
+        monitoring.registerMetrics(credentials);
+        try {
+            monitoring.port.bind(address);
+        } catch (IOException error) {
+            monitoring.close();
+            throw new IOException("cannot listen on " + listenAddress + ": " + error.getMessage(), error);
+        }
         return monitoring;
     }
 
@@ -65,6 +80,19 @@ public final class MonitoringServer implements AutoCloseable {
     @Override
     public void close() {
         port.close();
+    }
+
+    private static SSLContext createTlsContext(TlsCredentials credentials) throws IOException {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(
+                    new KeyManager[] {credentials.getKeyManager()},
+                    new TrustManager[] {credentials.createTrustManager(EnumSet.allOf(Role.class))},
+                    null);
+            return context;
+        } catch (GeneralSecurityException error) {
+            throw new IOException("cannot initialize TLS", error);
+        }
     }
 
     private void registerMetrics(Optional<TlsCredentials> credentials) {

@@ -2,7 +2,6 @@ package io.epochsink.table;
 
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.AdoptableTask;
-import io.epochsink.table.api.CommitLogStore;
 import io.epochsink.table.api.LostReferences;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
@@ -20,7 +19,6 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.SnapshotFiles;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.commit.TableVersions;
-import io.epochsink.table.history.IcebergCommitLogStore;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.maintenance.FileOwners;
 import io.epochsink.table.maintenance.ReferencedFiles;
@@ -264,14 +262,6 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
     @Override
     public CompletableFuture<Void> deleteFiles(List<String> locations) {
         return calls.submitAction(() -> storage.deleteObjects(locations));
-    }
-
-    @Override
-    public Optional<CommitLogStore> findCommitLogStore() {
-        return Optional.of(new IcebergCommitLogStore(storage, task -> {
-            throwIfCancelled();
-            calls.execute(task);
-        }));
     }
 
     void cancelOperations() {

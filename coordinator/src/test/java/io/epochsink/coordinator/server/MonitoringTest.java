@@ -171,8 +171,7 @@ class MonitoringTest {
 
         assertThat(client.getTable(table).getTasksList())
                 .extracting(task -> task.getName() + " " + task.getState())
-                .containsExactly(
-                        "expiry on", "compaction on", "orphan-removal on", "ledger-trimming on", "commit-log on");
+                .containsExactly("expiry on", "compaction on", "orphan-removal on", "ledger-trimming on");
         assertThat(fetchBody("/metrics").lines())
                 .contains("epochsink_table_task_state{state=\"on\",table=\"%s\",task=\"expiry\"} 1.0".formatted(table));
         assertThatThrownBy(() -> client.getTable("db.other"))

@@ -18,8 +18,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** The maintenance settings in a table's properties. docs/maintenance.md describes each. */
-public record MaintenanceSettings(
-        Expiry expiry, Rewrites rewrites, Cleanup cleanup, CommitLog commitLog, Duration maxPause) {
+public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup cleanup, Duration maxPause) {
     private static final Pattern FLAG_VALUE = Pattern.compile("(?i)true|false");
     private static final Set<String> KEYS = listKeys();
 
@@ -84,22 +83,13 @@ public record MaintenanceSettings(
         }
     }
 
-    /** The commit log. One of its snapshots covers at most {@code interval}. */
-    public record CommitLog(boolean enabled, Duration interval) {}
-
-    /** Returns whether the log is enabled, and the files of an interval outlive it by enough time to be logged and read. */
-    public boolean isCommitLogActive() {
-        return commitLog.enabled() && cleanup.gracePeriod().dividedBy(4).compareTo(commitLog.interval()) >= 0;
-    }
-
     /** A task that the property {@code epochsink.NAME.enabled} turns off. */
     public enum Task {
         EXPIRY,
         MANIFEST_MERGE,
         COMPACTION,
         ORPHAN_REMOVAL,
-        LEDGER_TRIMMING,
-        COMMIT_LOG;
+        LEDGER_TRIMMING;
 
         private final Pattern keyPrefix = Pattern.compile("epochsink\\.(maintenance|%s%s)\\b"
                 .formatted(getName(), name().equals("COMPACTION") ? "|rewrite|manifest-merge" : ""));
@@ -186,9 +176,6 @@ public record MaintenanceSettings(
                         reader.readDuration("epochsink.orphan-removal.grace-period-ms", Duration.ofHours(24), 0),
                         reader.isEnabled(Task.LEDGER_TRIMMING),
                         reader.readDuration("epochsink.ledger-trimming.retention-ms", Duration.ofDays(7), 0)),
-                new CommitLog(
-                        reader.isEnabled(Task.COMMIT_LOG),
-                        reader.readDuration("epochsink.commit-log.interval-ms", Duration.ofMinutes(1), 100)),
                 reader.readDuration("epochsink.external-commits.max-pause-ms", Duration.ofSeconds(30), 0));
     }
 

@@ -120,11 +120,6 @@ public interface MaintenanceStore {
     /** Records in that ledger that the entries before {@code firstEpoch} may be missing, unless it has a later floor. */
     CompletableFuture<Void> raiseLedgerFloor(Watermark watermark, long firstEpoch);
 
-    /** Returns nothing if this store keeps no commit log. */
-    default Optional<CommitLogStore> findCommitLogStore() {
-        return Optional.empty();
-    }
-
-    /** The only operation that deletes the table's files. A missing file is no error. */
+    /** The only operation that deletes files. A missing file is no error. */
     CompletableFuture<Void> deleteFiles(List<String> locations);
 }

@@ -8,8 +8,6 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.Rewrite;
-import io.epochsink.table.history.ConsumerRecords;
-import io.epochsink.table.history.LogDirectory;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.SnapshotTotals;
 import io.epochsink.table.metadata.Summaries;
@@ -56,8 +54,8 @@ public final class ReferencedFiles {
     }
 
     /**
-     * Fails if a manifest list or manifest cannot be read. A manifest of a restored reference, or of a retained state of the
-     * commit log, may be missing, because another client's cleanup can have deleted it.
+     * Fails if a manifest list or manifest cannot be read. A manifest of a restored reference may be missing, because another
+     * client's expiry can have deleted it during the restoration.
      */
     public static ReferencedFiles readSnapshots(
             ObjectStorage storage,
@@ -66,7 +64,7 @@ public final class ReferencedFiles {
             Executor threads,
             Runnable checkCancellation) {
         Map<String, ManifestInfo> manifests = new ConcurrentHashMap<>();
-        Set<String> optionalManifests = ConcurrentHashMap.newKeySet();
+        Set<String> restoredManifests = ConcurrentHashMap.newKeySet();
         Set<String> headManifests = ConcurrentHashMap.newKeySet();
         readInParallel(threads, table.snapshots(), snapshot -> {
             List<ManifestInfo> listed = new SnapshotTotals(storage, tableName, table).readRetainedList(snapshot);
@@ -74,15 +72,7 @@ public final class ReferencedFiles {
             if (snapshot.equals(table.currentSnapshot())) {
                 headManifests.addAll(Rewrite.getLocations(listed));
             } else if (Summaries.findRestoredSequenceNumber(snapshot).isPresent()) {
-                optionalManifests.addAll(Rewrite.getLocations(listed));
-            }
-        });
-        LogDirectory log = LogDirectory.open(storage, table);
-        readInParallel(threads, new ConsumerRecords(log).listRetainedStates(System.currentTimeMillis()), state -> {
-            for (ManifestInfo manifest : log.readManifests(state)) {
-                if (manifests.putIfAbsent(manifest.getLocation(), manifest) == null) {
-                    optionalManifests.add(manifest.getLocation());
-                }
+                restoredManifests.addAll(Rewrite.getLocations(listed));
             }
         });
         ReferencedFiles result = new ReferencedFiles(
@@ -102,7 +92,7 @@ public final class ReferencedFiles {
                     forEachLocation(manifest, io, table, result::addFile);
                 }
             } catch (NotFoundException e) {
-                if (!optionalManifests.contains(manifest.getLocation())
+                if (!restoredManifests.contains(manifest.getLocation())
                         || headManifests.contains(manifest.getLocation())) {
                     throw e;
                 }

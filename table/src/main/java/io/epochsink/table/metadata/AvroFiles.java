@@ -89,43 +89,6 @@ final class AvroFiles {
         }
     }
 
-    /** Returns whether two files differ only in their sync markers and blocks. */
-    static boolean hasSameHeader(byte[] first, byte[] second) {
-        int length = findSyncMarker(first, 0);
-        return length > 0 && length == findSyncMarker(second, 0) && Arrays.equals(first, 0, length, second, 0, length);
-    }
-
-    /** Returns a file with the blocks of {@code files}, for each of which {@link #hasSameHeader} holds with the first. */
-    static byte[] concatenateFiles(List<byte[]> files) {
-        int syncBytes = DataFileConstants.SYNC_SIZE;
-        byte[] first = files.get(0);
-        int headerBytes = findSyncMarker(first, 0) + syncBytes;
-        ByteArrayOutputStream result = new ByteArrayOutputStream();
-        result.write(first, 0, headerBytes);
-        for (byte[] file : files) {
-            int start = headerBytes;
-            for (int end = findSyncMarker(file, start); end >= 0; end = findSyncMarker(file, start)) {
-                result.write(file, start, end - start);
-                result.write(first, headerBytes - syncBytes, syncBytes);
-                start = end + syncBytes;
-            }
-        }
-        return result.toByteArray();
-    }
-
-    /** Returns the first index from {@code start} on of the 16 random bytes that end the file and each of its blocks; -1 if there is none. */
-    private static int findSyncMarker(byte[] content, int start) {
-        int last = content.length - DataFileConstants.SYNC_SIZE;
-        for (int index = start; index <= last; index++) {
-            if (content[index] == content[last]
-                    && Arrays.equals(
-                            content, index, index + DataFileConstants.SYNC_SIZE, content, last, content.length)) {
-                return index;
-            }
-        }
-        return -1;
-    }
-
     static <T> T readHeader(String location, byte[] content, Function<DataFileReader<?>, T> extractor) {
         try (DataFileReader<?> reader =
                 new DataFileReader<>(new SeekableByteArrayInput(content), new GenericDatumReader<>())) {

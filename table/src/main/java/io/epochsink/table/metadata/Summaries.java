@@ -10,9 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.Snapshot;
-import org.apache.iceberg.SnapshotSummary;
 
 /** The keys that epochsink adds to snapshot summaries. */
 public final class Summaries {
@@ -77,13 +75,6 @@ public final class Summaries {
 
     public static boolean isOwnSnapshot(Snapshot snapshot) {
         return snapshot.summary() != null && snapshot.summary().containsKey(OPERATION_ID);
-    }
-
-    /** Returns whether the snapshot is known to have its parent's files. */
-    public static boolean isEmptyCommit(Snapshot snapshot) {
-        return isOwnSnapshot(snapshot)
-                && DataOperations.APPEND.equals(snapshot.operation())
-                && findCount(snapshot, SnapshotSummary.ADDED_FILES_PROP).orElse(0L) == 0;
     }
 
     /** Returns the sequence number of the expired snapshot of which {@code snapshot} is a copy. */

@@ -64,48 +64,6 @@ public final class VerifiedManifest {
         }
     }
 
-    /**
-     * Joins each run of manifests that have the same Avro header and only added files. Opening a manifest parses its schemas, which
-     * takes longer than reading an epoch's few entries. A result has the location and the sequence number of its first part.
-     */
-    public static List<VerifiedManifest> concatenateManifests(List<VerifiedManifest> manifests) {
-        List<VerifiedManifest> result = new ArrayList<>();
-        int start = 0;
-        for (int end = 1; end <= manifests.size(); end++) {
-            if (end == manifests.size() || !manifests.get(start).canPrecede(manifests.get(end))) {
-                result.add(end == start + 1 ? manifests.get(start) : concatenateRun(manifests.subList(start, end)));
-                start = end;
-            }
-        }
-        return result;
-    }
-
-    public ManifestInfo getInfo() {
-        return info;
-    }
-
-    private boolean canPrecede(VerifiedManifest other) {
-        return Stream.of(info, other.info).allMatch(part -> part.getExistingFileCount() == 0)
-                && info.getSpecId() == other.info.getSpecId()
-                && AvroFiles.hasSameHeader(content, other.content);
-    }
-
-    private static VerifiedManifest concatenateRun(List<VerifiedManifest> run) {
-        byte[] content = AvroFiles.concatenateFiles(
-                run.stream().map(part -> part.content).toList());
-        return new VerifiedManifest(
-                run.get(0).info.toBuilder()
-                        .setSizeBytes(content.length)
-                        .setAddedFileCount(run.stream()
-                                .mapToInt(part -> part.info.getAddedFileCount())
-                                .sum())
-                        .setAddedRowCount(run.stream()
-                                .mapToLong(part -> part.info.getAddedRowCount())
-                                .sum())
-                        .build(),
-                content);
-    }
-
     /** Compares the partition spec in the manifest's header with {@code spec}, except for the names of its fields. */
     public boolean hasPartitionFieldsOf(PartitionSpec spec) {
         try (DataFileStream<Object> entries = new DataFileStream<>(openStream(), new GenericDatumReader<>())) {

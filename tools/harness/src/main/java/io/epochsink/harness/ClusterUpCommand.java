@@ -43,7 +43,7 @@ import picocli.CommandLine.Option;
 /** Starts or resumes a cluster of detached local processes. */
 @Command(
         description = {
-            "Starts the table simulator, coordinators, writers and the history endpoint on free loopback ports, submits the jobs, writes"
+            "Starts the table simulator, coordinators and writers on free loopback ports, submits the jobs, writes"
                     + " DIRECTORY/cluster.json, and returns once each job has aligned.",
             "On an existing DIRECTORY it resumes that cluster, with its earlier settings as the defaults.",
             "If the catalog properties name a catalog (uri, type or catalog-impl), it replaces the simulator."
@@ -104,11 +104,10 @@ public final class ClusterUpCommand implements Callable<Integer> {
         previous.ifPresent(previousCluster -> stopReplacedProcesses(previousCluster, cluster));
         startCluster(cluster, jobFiles);
         System.out.printf(
-                "Coordinators: %s%nStatus page: http://%s/%nHistory catalog: http://%s%nDetails: %s%n",
+                "Coordinators: %s%nStatus page: http://%s/%nDetails: %s%n",
                 String.join(",", cluster.getFile().coordinators()),
                 ports.getAddress(ClusterPlanner.getHttpPortName(
                         cluster.getProcesses(Role.COORDINATOR).get(0).getId())),
-                ports.getAddress(ClusterPlanner.HISTORY_ID),
                 ClusterFile.getPath(realDirectory));
         return 0;
     }

@@ -34,7 +34,6 @@ public final class TableMaintenance {
             ExternalCommitWatcher externalCommits,
             OrphanRemover orphans,
             LedgerTrimmer ledger,
-            CommitLogPlanner commitLog,
             RewriteLeases leases,
             FileOwnership ownership,
             FilePrefixes prefixes) {
@@ -51,7 +50,6 @@ public final class TableMaintenance {
                     new ExternalCommitWatcher(context),
                     new OrphanRemover(context, jobs, ownership, prefixes, leases),
                     new LedgerTrimmer(context),
-                    new CommitLogPlanner(context),
                     leases,
                     ownership,
                     prefixes);
@@ -147,7 +145,6 @@ public final class TableMaintenance {
         Map<String, String> changes = new TreeMap<>(planners.ownership().planProperties(version));
         changes.putAll(planners.leases().planProperties(version));
         changes.putAll(planners.orphans().planProperties(version));
-        changes.putAll(planners.commitLog().planProperties(version));
         changes.putAll(MarkedSnapshots.recordRestoration(version));
         changes.putAll(planners.references().planProperties(version));
         changes.putAll(Erasures.planProperties(version, settings.expiry()));
@@ -189,10 +186,6 @@ public final class TableMaintenance {
         String blocker = deletionBlocker.isEmpty() ? planners.orphans().getBlocker() : deletionBlocker;
         report.addTask(Task.ORPHAN_REMOVAL, blocker, planners.orphans().getError());
         report.addTask(Task.LEDGER_TRIMMING, blocker, planners.ledger().getError());
-        report.addOptionalTask(
-                Task.COMMIT_LOG,
-                describeInactiveLog(view.getVersion()),
-                planners.commitLog().getError());
     }
 
     private void restartPlanners(Throwable error) {
@@ -235,10 +228,9 @@ public final class TableMaintenance {
         Optional<String> ownerBlocker = planners.ownership().findBlocker(version);
         planners.prefixes().advanceState(view, settings.cleanup().getPassInterval(), ownerBlocker.isEmpty());
         String damage = blocker.isEmpty() ? findDeletionBlocker(version).orElse("") : blocker;
-        boolean showsHistory = showsHistory(version);
-        if (showsHistory) {
-            planners.commitLog().advanceState(view, settings);
-        }
+        // A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots.
+        boolean showsHistory =
+                version.snapshots().size() > 1 || version.lastSequenceNumber().value() == 0;
         boolean hidesHistory = !showsHistory && version.lastSequenceNumber().value() > 1;
         deletionBlocker = hidesHistory && damage.isEmpty()
                 ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
@@ -256,7 +248,6 @@ public final class TableMaintenance {
         if (mayDelete && ownerBlocker.isEmpty()) {
             planners.orphans().advanceState(view, settings.cleanup());
             if (planners.orphans().getBlocker().isEmpty()) {
-                planners.commitLog().trimLog(view, settings.cleanup());
                 planners.ledger()
                         .advanceState(
                                 version,
@@ -278,22 +269,6 @@ public final class TableMaintenance {
                 && (!planners.leases().planProperties(version).isEmpty()
                         || planners.orphans().needsCommit(version)
                         || (isQuiet && (!showsHistory || planners.history().isErasureDue())));
-        needsCommit |= damage.isEmpty()
-                && !planners.commitLog().planProperties(version).isEmpty();
-    }
-
-    /** A new term has learned nothing yet. Our requests never expire their base, so they leave two snapshots. */
-    private static boolean showsHistory(TableVersion version) {
-        return version.snapshots().size() > 1 || version.lastSequenceNumber().value() == 0;
-    }
-
-    private String describeInactiveLog(TableVersion version) {
-        if (!settings.isCommitLogActive()) {
-            return "The grace period of orphan removal is shorter than 4 times epochsink.commit-log.interval-ms";
-        }
-        return showsHistory(version) || version.lastSequenceNumber().value() == 1
-                ? ""
-                : "The catalog does not return earlier snapshots";
     }
 
     /** The watermarks of deleted jobs count too: to undo a rollback, the operator needs every file. */

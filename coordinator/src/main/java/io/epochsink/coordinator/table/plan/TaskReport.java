@@ -71,17 +71,6 @@ record TaskReport(TableStatus.Builder status, TableVersion version, String suspe
         }
     }
 
-    /** {@code inactivity} says why the task cannot run on this table, which raises no alert; it is empty if it can. */
-    void addOptionalTask(Task task, String inactivity, String error) {
-        if (inactivity.isEmpty()
-                || !suspension.isEmpty()
-                || task.findDisablingFlag(version.properties()).isPresent()) {
-            addTask(task, "", error);
-        } else {
-            status.addTasksBuilder().setName(task.getName()).setState("off").setReason(inactivity);
-        }
-    }
-
     void addTask(Task task, String blocker, String error) {
         TaskStatus.Builder entry = status.addTasksBuilder().setName(task.getName());
         Optional<String> flag = task.findDisablingFlag(version.properties());

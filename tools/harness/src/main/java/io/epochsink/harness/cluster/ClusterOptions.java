@@ -12,7 +12,7 @@ import java.util.Map;
  * @param catalog properties that override the simulator's; if they name a catalog, no simulator is started
  * @param extraArguments appended to the command of each process of a role
  * @param proxied whether processes reach each other through the ports of {@link ClusterPlanner#getProxyName}
- * @param servesStatusPage whether each coordinator listens on the port of {@link ClusterPlanner#getHttpPortName}, and the history endpoint runs
+ * @param servesStatusPage whether each coordinator listens on the port of {@link ClusterPlanner#getHttpPortName}
  */
 public record ClusterOptions(
         Path directory,

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 /** Chooses the addresses, directories and command lines of a local cluster. */
 public final class ClusterPlanner {
     public static final String SIMULATOR_ID = "table-sim";
-    public static final String HISTORY_ID = "history";
 
     private final ClusterOptions options;
     private final PortAllocator ports;
@@ -54,16 +53,6 @@ public final class ClusterPlanner {
                 options.hostedWriters(), options.writerProcessCount(), options.placement());
         for (int index = 0; index < jobArguments.size(); index++) {
             processes.add(planWriter("w" + index, jobArguments.get(index)));
-        }
-        if (options.servesStatusPage()) {
-            processes.add(planProcess(
-                    Role.HISTORY,
-                    HISTORY_ID,
-                    List.of(
-                            "--listen",
-                            ports.getAddress(HISTORY_ID),
-                            "--catalog-properties",
-                            getCatalogFile().toString())));
         }
         return new ClusterFile(
                 ClusterFile.FORMAT_VERSION,
@@ -147,7 +136,7 @@ public final class ClusterPlanner {
     private ProcessEntry planProcess(Role role, String id, List<String> arguments) {
         String dataDirectory = options.directory().resolve("data").resolve(id).toString();
         List<String> command = Processes.createLauncherCommand(role.getLabel());
-        if (role != Role.COMPACTOR && role != Role.HISTORY) {
+        if (role != Role.COMPACTOR) {
             command.addAll(List.of("--data-directory", dataDirectory));
         }
         command.addAll(arguments);

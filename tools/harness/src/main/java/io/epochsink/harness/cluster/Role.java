@@ -5,7 +5,6 @@ import java.util.Locale;
 
 /** What a process of a cluster does, in the order of stopping. */
 public enum Role {
-    HISTORY,
     WRITER,
     COMPACTOR,
     COORDINATOR,

@@ -146,9 +146,18 @@ public final class AdminClient implements AutoCloseable {
     public List<String> updateJob(JobFile file, boolean isDryRun) {
         String name = file.buildSpec(Instant.EPOCH).getName();
         JobSpec current = (isDryRun ? getJob(name) : getJobForChange(name)).getSpec();
-        JobSpec spec = buildUpdatedSpec(file, current);
+        JobSpec spec = file.buildSpec(
+                SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
+                        ? generator.startTime()
+                        : Instant.now());
         ReplaceSpec.Builder change =
                 ReplaceSpec.newBuilder().setExpected(current).setSpec(spec).setDryRun(isDryRun);
+        change.getSpecBuilder()
+                .getSourceBuilder()
+                .setPayloadDigest(SourceSpecs.computeUpdatedPayloadDigest(current.getSource(), spec.getSource()));
+        if (spec.getAutoscale() && current.getAutoscale()) {
+            change.getSpecBuilder().setWriterCount(Math.max(spec.getWriterCount(), current.getWriterCount()));
+        }
         AlterJob request = AlterJob.newBuilder()
                 .setJob(spec.getName())
                 .setReplaceSpec(change)
@@ -172,17 +181,6 @@ public final class AdminClient implements AutoCloseable {
                         !current.getField(field).equals(change.getSpec().getField(field)))
                 .map(FieldDescriptor::getName)
                 .toList();
-    }
-
-    /** Returns the spec that an update with {@code file} gives a job whose spec is {@code current}. */
-    static JobSpec buildUpdatedSpec(JobFile file, JobSpec current) {
-        JobSpec.Builder spec = file.buildSpec(getStartTime(current)).toBuilder();
-        spec.getSourceBuilder()
-                .setPayloadDigest(SourceSpecs.computeUpdatedPayloadDigest(current.getSource(), spec.getSource()));
-        if (spec.getAutoscale() && current.getAutoscale()) {
-            spec.setWriterCount(Math.max(spec.getWriterCount(), current.getWriterCount()));
-        }
-        return spec.build();
     }
 
     /** Returns what the job would find. Unless {@code isUpdate} is set, it throws where a submission would be refused. */

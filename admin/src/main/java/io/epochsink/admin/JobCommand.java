@@ -1,18 +1,24 @@
 package io.epochsink.admin;
 
+import com.google.common.base.Suppliers;
 import io.epochsink.monitoring.StatusJson;
 import io.epochsink.protocol.Limits;
+import io.epochsink.protocol.v1.JobCheck;
+import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.sources.options.FormatOptions;
+import io.epochsink.sources.options.SourceSpecs;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import picocli.CommandLine.ArgGroup;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -50,10 +56,52 @@ public final class JobCommand {
             jobFiles.add(jobFile);
         }
         try (AdminClient client = connection.openForChange()) {
-            JobChanges changes = new JobChanges(client, kafkaProperties, getOut());
             for (JobFile jobFile : jobFiles) {
-                changes.submitJob(jobFile, isDryRun);
+                checkNewFields(client, jobFile, kafkaProperties);
+                if (isDryRun) {
+                    checkJob(client, jobFile, kafkaProperties);
+                } else {
+                    submitJob(client, jobFile, kafkaProperties);
+                }
             }
+        }
+    }
+
+    /** Refuses what would give only nulls or bad records, unless the job already runs with it. */
+    private void checkNewFields(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) {
+        JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
+        Supplier<Optional<JobSpec>> existingJob = Suppliers.memoize(() -> client.listJobs().stream()
+                .map(JobDetails::getSpec)
+                .filter(existing -> existing.getName().equals(spec.getName()))
+                .findFirst())::get;
+        Supplier<JobCheck> table = () -> client.checkJob(jobFile, /* isUpdate= */ true);
+        NewMappingCheck.checkMappings(
+                jobFile, existingJob, () -> table.get().getHasWatermark(), kafkaProperties, getOut());
+        if (SourceSpecs.parseOptions(spec.getSource()).format().format() == FormatOptions.Format.AVRO
+                && existingJob.get().isEmpty()) {
+            new BindingCheck(spec, kafkaProperties, getOut()).checkUnions(table.get());
+        }
+    }
+
+    private void checkJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) throws IOException {
+        JobSpec spec = jobFile.buildSpec(Instant.now());
+        JobCheck check = client.checkJob(jobFile, /* isUpdate= */ false);
+        new DryRun(kafkaProperties, getOut()).checkJob(spec, check);
+        getOut().printf(
+                        "Job %s would write to the %s table %s.%n",
+                        spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
+    }
+
+    private void submitJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties)
+            throws IOException {
+        JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
+        BindingCheck.checkSubmission(spec, kafkaProperties, getOut());
+        JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
+        getOut().printf("Job %s writes to %s, after epoch %d.%n", job.getName(), job.getTable(), job.getSavedEpoch());
+        if (job.getTargetWriterCount() != spec.getWriterCount()) {
+            getOut().printf(
+                            "It keeps its %d writers. To change that, run: epochsink job rescale %s --writers %d%n",
+                            job.getTargetWriterCount(), job.getName(), spec.getWriterCount());
         }
     }
 
@@ -65,8 +113,46 @@ public final class JobCommand {
             @Mixin ConnectionOptions connection)
             throws IOException {
         JobFile jobFile = JobFile.read(file);
+        String job = jobFile.buildSpec(Instant.EPOCH).getName();
         try (AdminClient client = connection.openForChange()) {
-            new JobChanges(client, kafka.loadProperties(), getOut()).updateJob(jobFile, isDryRun);
+            checkNewFields(client, jobFile, kafka.loadProperties());
+            if (!isDryRun) {
+                BindingCheck.checkSubmission(jobFile.buildSpec(Instant.EPOCH), kafka.loadProperties(), getOut());
+            }
+            List<String> changes = client.updateJob(jobFile, isDryRun);
+            JobSpec spec = jobFile.buildSpec(Instant.now());
+            if (isDryRun) {
+                new DryRun(kafka.loadProperties(), getOut())
+                        .checkJob(spec, client.checkJob(jobFile, /* isUpdate= */ true));
+            } else if (TableSettingsText.hasSettings(spec)) {
+                printAppliedSettings(client, jobFile);
+            }
+            if (changes.isEmpty()) {
+                getOut().printf("Job %s already has this definition.%n", job);
+                return;
+            }
+            getOut().printf(
+                            "Job %s %s new values of: %s.%n",
+                            job, isDryRun ? "would get" : "has", String.join(", ", changes));
+            if (!Collections.disjoint(changes, List.of("columns", "partition_by"))) {
+                getOut().println("columns and partition_by do not alter an existing table.");
+            }
+            if (!isDryRun && !client.getJob(job).getFailure().isEmpty()) {
+                getOut().printf("It has failed earlier. To continue, run: epochsink job resume %s%n", job);
+            }
+        }
+    }
+
+    /** The update is applied, so a failure to read the table does not fail the command. */
+    private void printAppliedSettings(AdminClient client, JobFile jobFile) {
+        try {
+            TableSettingsText.formatLines(
+                            jobFile.buildSpec(Instant.EPOCH),
+                            client.checkJob(jobFile, /* isUpdate= */ true),
+                            /* isDryRun= */ false)
+                    .forEach(getOut()::println);
+        } catch (AdminException error) {
+            getOut().println("Cannot list the table's settings: " + error.getMessage());
         }
     }
 
@@ -133,16 +219,18 @@ public final class JobCommand {
     }
 
     @Command(name = "pause", description = "Stop closing epochs. Epochs that are already prepared are still committed.")
-    void pauseJobs(@ArgGroup(multiplicity = "1") JobSelection selection, @Mixin ConnectionOptions connection) {
+    void pauseJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
         try (AdminClient client = connection.openForChange()) {
-            selection.changeJobs(client, getOut(), client::pauseJob, "paused");
+            client.pauseJob(job);
+            getOut().printf("Job %s is paused.%n", job);
         }
     }
 
     @Command(name = "resume", description = "Continue a paused or failed job after its last saved epoch.")
-    void resumeJobs(@ArgGroup(multiplicity = "1") JobSelection selection, @Mixin ConnectionOptions connection) {
+    void resumeJob(@Parameters(paramLabel = "NAME") String job, @Mixin ConnectionOptions connection) {
         try (AdminClient client = connection.openForChange()) {
-            selection.changeJobs(client, getOut(), client::resumeJob, "resumed");
+            client.resumeJob(job);
+            getOut().printf("Job %s is resumed.%n", job);
         }
     }
 

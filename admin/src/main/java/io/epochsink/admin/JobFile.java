@@ -21,8 +21,11 @@ import io.epochsink.sources.schema.SchemaException;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.definition.TableDefinition;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,7 +39,6 @@ import java.util.function.Function;
 /** Reads a job file, as docs/configuration.md describes it, into a {@link JobSpec} with every default resolved. */
 public final class JobFile {
     private static final List<String> KEYS = List.of(
-            JobDefaults.KEY,
             "name",
             "table",
             "columns",
@@ -64,12 +66,12 @@ public final class JobFile {
 
     private final YamlValue root;
     private final Map<String, YamlValue> entries;
-    private final JobDefaults defaults;
+    private final Path baseDirectory;
 
-    private JobFile(YamlValue ownValues, Path baseDirectory) {
-        this.defaults = new JobDefaults(ownValues, baseDirectory);
-        this.root = defaults.getMergedValues();
+    private JobFile(YamlValue root, Path baseDirectory) {
+        this.root = root;
         this.entries = root.asMapping();
+        this.baseDirectory = baseDirectory.toAbsolutePath();
     }
 
     /**
@@ -78,7 +80,13 @@ public final class JobFile {
      * @throws InvalidJobFileException if the file is unreadable or is not a YAML mapping
      */
     public static JobFile read(Path file) {
-        return new JobFile(YamlValue.readFile(file), file.resolveSibling(""));
+        try (InputStream input = Files.newInputStream(file)) {
+            return new JobFile(YamlValue.read(file.toString(), input), file.resolveSibling(""));
+        } catch (NoSuchFileException error) {
+            throw new InvalidJobFileException(file + ": no such file");
+        } catch (IOException error) {
+            throw new InvalidJobFileException(file + ": cannot read the file: " + error);
+        }
     }
 
     /** Reads the text of a job file, in which a relative path is relative to {@code baseDirectory}. */
@@ -145,11 +153,6 @@ public final class JobFile {
         });
         readTableDefinition(spec);
         return spec.build();
-    }
-
-    /** Returns the real paths of the files from which this one takes defaults. */
-    List<Path> listDefaultsFiles() {
-        return defaults.listFiles();
     }
 
     /** Checks the definition after each key, so that an error has the line of the key that caused it. */
@@ -222,7 +225,7 @@ public final class JobFile {
         YamlValue source = getRequired("source");
         JsonNode section = source.toJson();
         try {
-            spec.setSource(SourceSpecs.resolveSpec(section, defaults.getBaseDirectory(source), defaultStartTime));
+            spec.setSource(SourceSpecs.resolveSpec(section, baseDirectory, defaultStartTime));
         } catch (IllegalArgumentException error) {
             throw source.locateError(String.valueOf(error.getMessage()));
         }

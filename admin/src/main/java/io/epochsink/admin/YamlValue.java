@@ -8,9 +8,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +16,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.Mark;
@@ -37,30 +33,10 @@ import org.snakeyaml.engine.v2.schema.CoreSchema;
  * A YAML 1.2 node that knows where it came from, so that every error can name the file, line and key.
  *
  * @param keyPath the keys from the root, joined by dots; empty for the root
- * @param defaults a mapping that supplies the entries which this mapping lacks
  */
-record YamlValue(
-        String fileName,
-        int line,
-        String keyPath,
-        Node node,
-        @Nullable YamlValue defaults) {
+record YamlValue(String fileName, int line, String keyPath, Node node) {
     private static final int MAX_CODE_POINTS = 1 << 20;
     private static final int MAX_ALIASES = 8;
-
-    private YamlValue(String fileName, int line, String keyPath, Node node) {
-        this(fileName, line, keyPath, node, null);
-    }
-
-    static YamlValue readFile(Path file) {
-        try (InputStream input = Files.newInputStream(file)) {
-            return read(file.toString(), input);
-        } catch (NoSuchFileException error) {
-            throw new InvalidJobFileException(file + ": no such file");
-        } catch (IOException error) {
-            throw new InvalidJobFileException(file + ": cannot read the file: " + error);
-        }
-    }
 
     static YamlValue read(String fileName, InputStream input) {
         LoadSettings settings = LoadSettings.builder()
@@ -108,38 +84,8 @@ record YamlValue(
         return new InvalidJobFileException("%s:%d: %s".formatted(fileName, line, message));
     }
 
-    /** Returns this value as a merge patch (RFC 7396) of {@code base}: mappings merge, and null removes an entry of {@code base}. */
-    YamlValue withDefaults(YamlValue base) {
-        if (!base.isMapping()) {
-            return this;
-        }
-        return new YamlValue(fileName, line, keyPath, node, base);
-    }
-
-    /** Returns the entries in file order, those of the defaults first. */
+    /** Returns the entries in file order. */
     Map<String, YamlValue> asMapping() {
-        if (defaults == null) {
-            return readEntries();
-        }
-        Map<String, YamlValue> entries = defaults.asMapping();
-        readEntries()
-                .forEach((key, value) -> entries.merge(
-                        key, value, (base, patch) -> patch.isExplicitNull() ? null : patch.withDefaults(base)));
-        return entries;
-    }
-
-    boolean isMapping() {
-        return node instanceof MappingNode;
-    }
-
-    /** A key without a value is also null in YAML, but is more likely a mistake. */
-    private boolean isExplicitNull() {
-        return node instanceof ScalarNode scalar
-                && scalar.getTag().equals(Tag.NULL)
-                && !scalar.getValue().isEmpty();
-    }
-
-    private Map<String, YamlValue> readEntries() {
         if (!(node instanceof MappingNode mapping) || node.isRecursive()) {
             throw createError("expected a mapping of keys to values");
         }

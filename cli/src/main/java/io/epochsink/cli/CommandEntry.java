@@ -22,10 +22,6 @@ record CommandEntry(String name, String className, String summary) {
                     "Compact small files on behalf of the coordinators"),
             new CommandEntry("table-sim", "io.epochsink.tablesim.TableSimCommand", "Run the simulated table service"),
             new CommandEntry(
-                    "apply",
-                    "io.epochsink.admin.ApplyCommand",
-                    "Make the cluster's jobs match a directory of job files"),
-            new CommandEntry(
                     "job replay-dead-letters",
                     "io.epochsink.replay.ReplayCommand",
                     "Save the dead letters that now fit"),

@@ -20,8 +20,6 @@ import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.ListJobsRequest;
-import io.epochsink.protocol.v1.ListProcessesRequest;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.SourceTimeEdit;
@@ -213,7 +211,7 @@ public final class AdminClient implements AutoCloseable {
         });
     }
 
-    Optional<JobDetails> findJob(String job) {
+    private Optional<JobDetails> findJob(String job) {
         try {
             return Optional.of(getJob(job));
         } catch (AdminException error) {
@@ -314,21 +312,6 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    /** Returns nothing if the node that answers is of release 0.4.0. */
-    Optional<ProcessList> listProcesses(boolean includesPools) {
-        ListProcessesRequest request = ListProcessesRequest.newBuilder()
-                .setIncludesPools(includesPools)
-                .build();
-        try {
-            return Optional.of(call(stub -> stub.listProcesses(request)));
-        } catch (AdminException error) {
-            if (error.getCode() != Status.Code.UNIMPLEMENTED) {
-                throw error;
-            }
-            return Optional.empty();
-        }
-    }
-
     /** Moves a node's jobs and committers to other nodes and keeps new ones away, or ends that. */
     public void setDraining(String nodeId, boolean draining) {
         runCommand(
@@ -403,16 +386,12 @@ public final class AdminClient implements AutoCloseable {
 
     private JobSpec buildSubmittedSpec(JobFile file) {
         JobSpec spec = file.buildSpec(Instant.now());
-        return SourceSpecs.parseOptions(spec.getSource()) instanceof GeneratorOptions
-                ? findJob(spec.getName())
-                        .map(existing -> file.buildSpec(getStartTime(existing.getSpec())))
-                        .orElse(spec)
-                : spec;
-    }
-
-    private static Instant getStartTime(JobSpec existing) {
-        return SourceSpecs.parseOptions(existing.getSource()) instanceof GeneratorOptions generator
-                ? generator.startTime()
-                : Instant.now();
+        for (JobDetails existing : listJobs()) {
+            if (existing.getSpec().getName().equals(spec.getName())
+                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
+                return file.buildSpec(generator.startTime());
+            }
+        }
+        return spec;
     }
 }

@@ -3,7 +3,6 @@ package io.epochsink.admin;
 import io.epochsink.monitoring.StatusJson;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
-import io.epochsink.protocol.v1.ProcessList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -25,7 +24,7 @@ public final class ClusterStatusCommand implements Callable<Integer> {
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
 
-    private record Overview(ClusterStatus cluster, List<JobDetails> jobs, ProcessList processes) {}
+    private record Overview(ClusterStatus cluster, List<JobDetails> jobs) {}
 
     @Override
     public Integer call() throws InterruptedException {
@@ -33,21 +32,14 @@ public final class ClusterStatusCommand implements Callable<Integer> {
             output.printStatus(
                     command.commandLine().getOut(),
                     () -> fetchOverview(client),
-                    overview -> StatusText.formatCluster(overview.cluster, overview.jobs, overview.processes),
-                    overview -> StatusJson.convertCluster(overview.cluster, overview.jobs)
-                            .setAll(StatusJson.convertReleases(overview.processes)));
+                    overview -> StatusText.formatCluster(overview.cluster, overview.jobs),
+                    overview -> StatusJson.convertCluster(overview.cluster, overview.jobs));
         }
         return ExitCode.OK;
     }
 
     private static Overview fetchOverview(AdminClient client) {
         ClusterStatus cluster = client.getClusterStatus();
-        ProcessList unknown = ProcessList.getDefaultInstance();
-        return cluster.getHasQuorum()
-                ? new Overview(
-                        cluster,
-                        client.listJobs(),
-                        client.listProcesses(/* includesPools= */ false).orElse(unknown))
-                : new Overview(cluster, List.of(), unknown);
+        return new Overview(cluster, cluster.getHasQuorum() ? client.listJobs() : List.of());
     }
 }

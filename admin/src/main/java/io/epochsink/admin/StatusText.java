@@ -4,7 +4,6 @@ import static io.epochsink.admin.Formats.formatBytes;
 import static io.epochsink.admin.Formats.formatCount;
 import static io.epochsink.admin.Formats.formatMillis;
 
-import com.google.common.base.Joiner;
 import io.epochsink.protocol.EpochStep;
 import io.epochsink.protocol.v1.Blocker;
 import io.epochsink.protocol.v1.ClusterStatus;
@@ -12,7 +11,6 @@ import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.NodeStatus;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RefusalSummary;
 import io.epochsink.protocol.v1.RoundSummary;
 import io.epochsink.protocol.v1.TableStatus;
@@ -22,7 +20,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Status for people. What blocks a job comes first. */
@@ -92,9 +89,9 @@ final class StatusText {
         return table + CompletenessText.formatHeldSourceTimes(jobs);
     }
 
-    static String formatCluster(ClusterStatus cluster, List<JobDetails> jobs, ProcessList processes) {
+    static String formatCluster(ClusterStatus cluster, List<JobDetails> jobs) {
         TextTable table = new TextTable();
-        table.addRow("NODE", "STATE", "RAFT ROLE", "ADDRESS", "RAFT ADDRESS", "JOBS", "COMMITTERS", "RELEASE");
+        table.addRow("NODE", "STATE", "RAFT ROLE", "ADDRESS", "RAFT ADDRESS", "JOBS", "COMMITTERS");
         for (NodeStatus node : cluster.getNodesList()) {
             table.addRow(
                     node.getId(),
@@ -103,20 +100,13 @@ final class StatusText {
                     replaceEmpty(node.getAddress(), "-"),
                     replaceEmpty(node.getRaftAddress(), "-"),
                     node.getJobsCount(),
-                    node.getTablesCount(),
-                    replaceEmpty(processes.getNodeReleasesOrDefault(node.getId(), ""), "-"));
+                    node.getTablesCount());
         }
         if (!cluster.getHasQuorum()) {
             return "NO QUORUM on node %s: %s%n%n%s".formatted(cluster.getAnsweredBy(), cluster.getBlockedBy(), table);
         }
-        String writers = processes.getWriterProcessCountsCount() == 0
-                ? ""
-                : "Writer processes by release: %s%n%n"
-                        .formatted(Joiner.on(", ")
-                                .withKeyValueSeparator(": ")
-                                .join(new TreeMap<>(processes.getWriterProcessCountsMap())));
-        return "Cluster %s, as node %s sees it%n%n%s%n%n%s%s"
-                .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, writers, formatJobs(jobs));
+        return "Cluster %s, as node %s sees it%n%n%s%n%n%s"
+                .formatted(cluster.getClusterUuid(), cluster.getAnsweredBy(), table, formatJobs(jobs));
     }
 
     private static String formatSteps(List<EpochTimeline> epochs) {

@@ -38,8 +38,6 @@ record CommandEntry(String name, String className, String summary) {
                     "io.epochsink.admin.ClusterStatusCommand",
                     "Show the nodes and jobs of a cluster"),
             new CommandEntry(
-                    "pool status", "io.epochsink.admin.PoolStatusCommand", "Show the placement and load of pools"),
-            new CommandEntry(
                     "table status",
                     "io.epochsink.admin.TableStatusCommand",
                     "Show a table's files, compaction backlog and maintenance"),

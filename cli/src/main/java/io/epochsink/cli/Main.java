@@ -1,12 +1,12 @@
 package io.epochsink.cli;
 
 import io.epochsink.monitoring.ErrorMessages;
-import io.epochsink.protocol.Releases;
 import io.epochsink.runtime.Secrets;
 import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -95,7 +95,8 @@ public final class Main {
 
     private static int printOverview(List<String> arguments, PrintWriter out, PrintWriter err) {
         if (arguments.equals(List.of("--version"))) {
-            out.println("epochsink " + Releases.CURRENT);
+            out.println("epochsink "
+                    + Objects.requireNonNullElse(Main.class.getPackage().getImplementationVersion(), "(unpackaged)"));
             return ExitCode.OK;
         }
         boolean isHelpRequested = arguments.stream().anyMatch(List.of("-h", "--help", "help")::contains);

@@ -8,11 +8,8 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
-import io.epochsink.protocol.v1.PoolOverview;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.TableStatus;
 import java.util.List;
-import java.util.TreeMap;
 
 /**
  * Status messages as JSON, with the field names of the .proto files and every field present. Protobuf's own JSON mapping
@@ -40,19 +37,6 @@ public final class StatusJson {
 
     public static ObjectNode convertCluster(ClusterStatus cluster, List<JobDetails> jobs) {
         return convertMessage(cluster).set("jobs", convertJobs(jobs));
-    }
-
-    public static ObjectNode convertReleases(ProcessList processes) {
-        ObjectNode json = JSON.objectNode();
-        new TreeMap<>(processes.getNodeReleasesMap()).forEach(json.putObject("node_releases")::put);
-        new TreeMap<>(processes.getWriterProcessCountsMap()).forEach(json.putObject("writer_process_counts")::put);
-        return json;
-    }
-
-    public static ArrayNode convertPools(List<PoolOverview> pools) {
-        ArrayNode json = JSON.arrayNode();
-        pools.forEach(pool -> json.add(convertMessage(pool)));
-        return json;
     }
 
     public static ObjectNode convertTable(TableStatus table) {

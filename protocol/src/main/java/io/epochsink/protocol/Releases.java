@@ -2,10 +2,6 @@ package io.epochsink.protocol;
 
 /** The releases whose processes can run beside this one. The stored data of every release stays readable. */
 public final class Releases {
-    public static final String CURRENT = "0.5.0";
-    /** The earliest of these releases. It is the only one whose processes do not report their release. */
-    public static final String EARLIEST = "0.4.0";
-
     /** The state version and the writer feature version of release 0.4.0. */
     public static final int MIN_VERSION = 4;
 

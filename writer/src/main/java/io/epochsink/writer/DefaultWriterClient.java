@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.math.LongMath;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.protocol.Limits;
-import io.epochsink.protocol.Releases;
 import io.epochsink.protocol.v1.Hello;
 import io.epochsink.runtime.EventLoop;
 import io.epochsink.writer.log.LogSpiller;
@@ -56,7 +55,6 @@ final class DefaultWriterClient implements WriterClient {
                 .setProtocolVersion(Limits.PROTOCOL_VERSION)
                 .setFeatureVersion(Limits.WRITER_FEATURE_VERSION)
                 .setLibrary(Limits.JAVA_LIBRARY)
-                .setRelease(Releases.CURRENT)
                 .setProcessId(HexFormat.of().toHexDigits(random.nextLong())
                         + HexFormat.of().toHexDigits(random.nextLong()))
                 .setDescription(description)

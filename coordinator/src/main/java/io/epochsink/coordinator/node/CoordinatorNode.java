@@ -23,7 +23,6 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PoolOffer;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
@@ -210,20 +209,6 @@ public final class CoordinatorNode {
                     .setBlockedBy(supervisor.describeBlocker(status.getBlockedBy()))
                     .build();
         });
-    }
-
-    /** Returns the writer processes that are connected to this node. */
-    public ProcessList listProcesses(boolean includesPools) {
-        ProcessList.Builder list = ProcessList.newBuilder();
-        streams.stream()
-                .map(NodeStream::getRelease)
-                .filter(release -> !release.isEmpty())
-                .forEach(release ->
-                        list.putWriterProcessCounts(release, list.getWriterProcessCountsOrDefault(release, 0) + 1));
-        if (includesPools) {
-            pools.queryMachine(Pools::listOverviews).ifPresent(list::addAllPools);
-        }
-        return list.build();
     }
 
     public List<PoolStatus> listPoolStatuses() {

@@ -49,7 +49,6 @@ public final class NodeStream implements WriterStream, PoolStream {
     private String pool = "";
     private int featureVersion;
     private boolean isJavaLibrary;
-    private String release = "";
     private boolean closed;
     private final SilenceDetector silence = new SilenceDetector();
     private boolean sentSinceTick;
@@ -64,11 +63,6 @@ public final class NodeStream implements WriterStream, PoolStream {
         this.node = node;
         this.environment = environment;
         this.connection = connection;
-    }
-
-    @Override
-    public String getRelease() {
-        return release;
     }
 
     /** Takes the next batch from the writer process. */
@@ -315,7 +309,6 @@ public final class NodeStream implements WriterStream, PoolStream {
                     Releases.describeOutdated("Writer process " + description));
         } else {
             processId = hello.getProcessId();
-            release = WriterLibraries.getRelease(hello, isJavaLibrary);
             allowsPauses = hello.getSupportsPauses();
             featureVersion = Math.max(0, hello.getFeatureVersion());
             if (node.getTimedOutProcessIds().remove(processId)) {

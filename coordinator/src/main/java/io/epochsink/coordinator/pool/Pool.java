@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.JobShare;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PoolOffer;
-import io.epochsink.protocol.v1.PoolOverview;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
 import java.time.Duration;
@@ -186,10 +185,6 @@ final class Pool {
     /** Returns whether the pool has neither a process nor a job. It then has no timer. */
     boolean isEmpty() {
         return processes.isEmpty() && jobs.isEmpty();
-    }
-
-    PoolOverview createOverview() {
-        return PoolOverviews.createOverview(getStatus(), processes.values());
     }
 
     PoolStatus getStatus() {

@@ -8,9 +8,6 @@ import java.util.Set;
 public interface PoolStream {
     String getProcessId();
 
-    /** Returns the process's release; empty before its Hello. */
-    String getRelease();
-
     /** Returns the job names of the process's credential. */
     Set<String> getCredentialScope();
 

@@ -10,7 +10,6 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PoolOffer;
-import io.epochsink.protocol.v1.PoolOverview;
 import io.epochsink.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -113,10 +112,6 @@ public final class Pools {
 
     public Optional<String> findProcessError(JobSpec job) {
         return Optional.ofNullable(pools.get(job.getPool())).flatMap(pool -> pool.findProcessError(job.getName()));
-    }
-
-    public List<PoolOverview> listOverviews() {
-        return pools.values().stream().map(Pool::createOverview).toList();
     }
 
     public List<PoolStatus> listStatuses() {

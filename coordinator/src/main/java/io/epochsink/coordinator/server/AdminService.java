@@ -29,10 +29,8 @@ import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobList;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.ListJobsRequest;
-import io.epochsink.protocol.v1.ListProcessesRequest;
 import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.RemoveNodeRequest;
 import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.TableRequest;
@@ -203,13 +201,6 @@ final class AdminService extends AdminGrpc.AdminImplBase {
                 CompletableFuture.completedFuture(status.readCluster().toBuilder()
                         .setFormatVersion(member.getState().getFormatVersion())
                         .build()));
-    }
-
-    @Override
-    public void listProcesses(ListProcessesRequest request, StreamObserver<ProcessList> response) {
-        sendResult(
-                response,
-                status.getRecentState().thenCompose(state -> nodes.listProcesses(state, request.getIncludesPools())));
     }
 
     @Override

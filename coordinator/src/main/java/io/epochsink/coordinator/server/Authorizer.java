@@ -40,8 +40,6 @@ final class Authorizer implements ServerInterceptor {
             READER_ROLES,
             AdminGrpc.getGetClusterMethod().getFullMethodName(),
             READER_ROLES,
-            AdminGrpc.getListProcessesMethod().getFullMethodName(),
-            READER_ROLES,
             AdminGrpc.getGetLocalStatusMethod().getFullMethodName(),
             READER_ROLES);
 

@@ -1,23 +1,17 @@
 package io.epochsink.coordinator.server;
 
-import com.google.common.collect.ImmutableMap;
-import io.epochsink.protocol.Releases;
 import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.protocol.v1.AdminGrpc;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.LocalStatusRequest;
-import io.epochsink.protocol.v1.NodeState;
-import io.epochsink.protocol.v1.ProcessList;
 import io.epochsink.protocol.v1.TableStatus;
-import io.epochsink.runtime.Futures;
 import io.grpc.ManagedChannel;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -79,31 +73,11 @@ final class NodeStatusClient implements AutoCloseable {
                         table -> Optional.ofNullable(snapshot.tables().get(table))));
     }
 
-    /** Returns the writer processes that are connected to this node, and the release of each live node. */
-    CompletableFuture<ProcessList> listProcesses(ClusterState state, boolean includesPools) {
-        List<CompletableFuture<Map.Entry<String, String>>> releases = state.getNodesMap().values().stream()
-                .map(node -> fetchRelease(state, node).thenApply(release -> Map.entry(node.getId(), release)))
-                .toList();
-        return host.queryNode(node -> node.listProcesses(includesPools))
-                .thenCombine(
-                        Futures.collectResults(releases),
-                        (processes, entries) -> processes.toBuilder()
-                                .putAllNodeReleases(ImmutableMap.copyOf(entries))
-                                .build());
-    }
-
-    private CompletableFuture<String> fetchRelease(ClusterState state, NodeState node) {
-        return node.getMaxFormatVersion() == Releases.MIN_VERSION
-                ? CompletableFuture.completedFuture(Releases.EARLIEST)
-                : fetchStatus(state, node.getId(), LocalStatusRequest.getDefaultInstance())
-                        .thenApply(LocalStatus::getRelease);
-    }
-
     private static LocalStatus selectStatuses(
             LocalStatusRequest request,
             Function<String, Optional<JobStatus>> findJob,
             Function<String, Optional<TableStatus>> findTable) {
-        LocalStatus.Builder status = LocalStatus.newBuilder().setRelease(Releases.CURRENT);
+        LocalStatus.Builder status = LocalStatus.newBuilder();
         request.getJobsList().stream()
                 .distinct()
                 .flatMap(job -> findJob.apply(job).stream())

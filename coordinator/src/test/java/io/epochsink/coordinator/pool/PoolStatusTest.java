@@ -26,11 +26,6 @@ class PoolStatusTest {
         Map<String, Integer> placedCounts = Map.of();
 
         @Override
-        public String getRelease() {
-            return "0.5.0";
-        }
-
-        @Override
         public String getProcessId() {
             return offer.getProcessName() + offer.getStartedUnixMs();
         }

@@ -22,11 +22,6 @@ import java.util.function.Predicate;
 final class TestPool {
     private record TestStream(Predicate<String> credential) implements PoolStream {
         @Override
-        public String getRelease() {
-            return "0.5.0";
-        }
-
-        @Override
         public String getProcessId() {
             return "";
         }

@@ -1,8 +1,6 @@
 package io.epochsink.compaction.rewrite;
 
-import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.rows.DeletedRows;
 import io.epochsink.table.v1.RewriteResult;
@@ -47,10 +45,14 @@ final class DataRewrite {
     }
 
     RewriteResult rewriteFiles(GroupCompactor compactor) throws IOException {
+        List<List<LiveFile>> groups = task.getKeepsFiles() ? List.of() : selectGroups();
+        List<List<LiveFile>> parts = splitWork(groups);
         OutputManifests outputs = new OutputManifests(context);
-        List<List<LiveFile>> groups =
-                task.getKeyRangeFileCount() > 0 ? selectKeyRangeGroup(outputs) : selectWork(outputs);
-        compactor.compactGroups(context, groups, deletes, outputs::replaceFiles);
+        if (parts.size() > 1) {
+            parts.forEach(outputs::deferFiles);
+        } else {
+            compactor.compactGroups(context, groups, deletes, outputs::replaceFiles);
+        }
         RewriteResult.Builder result = outputs.writeManifests(inputs);
         if (task.getPurgesDeletedRows()) {
             files.stream()
@@ -67,46 +69,11 @@ final class DataRewrite {
         return !task.getKeepsFiles() && live.encoding() != LiveFile.Encoding.FOREIGN && deletes.canResolve(live.file());
     }
 
-    /** Returns the groups that this task compacts. If they are too many, it leaves them all to further tasks. */
-    private List<List<LiveFile>> selectWork(OutputManifests outputs) {
-        List<List<LiveFile>> groups = selectGroups();
-        List<List<LiveFile>> parts = splitWork(groups);
-        if (parts.size() <= 1) {
-            return groups;
-        }
-        parts.forEach(part -> outputs.deferFiles(part, CompactionStage.PENDING.getLevel()));
-        return List.of();
-    }
-
-    /** A sort takes minutes, so a task runs it only if its input has no other group, and no files that other tasks need. */
-    private List<List<LiveFile>> selectKeyRangeGroup(OutputManifests outputs) {
-        if (context.createFormat().getOrder().isUnsorted()) {
-            return List.of();
-        }
-        KeyRangeGroups selection = KeyRangeGroups.create(
-                FileGrouper.splitByPartition(listCandidates(), context.getInputSpec()), task, context.columnCount());
-        List<List<LiveFile>> groups = selection.groups();
-        if (inputs.size() == 1 && groups.size() == 1 && groups.get(0).size() == files.size()) {
-            return groups;
-        }
-        outputs.deferFiles(selection.waitingFiles(), CompactionStage.KEY_RANGE_WAITING_LEVEL);
-        for (List<List<LiveFile>> part : Lists.partition(groups, groups.size() / MAX_PENDING_MANIFEST_COUNT + 1)) {
-            outputs.deferFiles(
-                    part.stream().flatMap(List::stream).toList(), CompactionStage.KEY_RANGE_PENDING.getLevel());
-        }
-        return List.of();
-    }
-
-    /** Returns the files that may be rewritten, oldest first. */
-    private List<LiveFile> listCandidates() {
-        return files.stream()
+    private List<List<LiveFile>> selectGroups() {
+        List<LiveFile> candidates = files.stream()
                 .filter(this::isRewritable)
                 .sorted(Comparator.comparingLong(LiveFile::getDataSequenceNumber))
                 .toList();
-    }
-
-    private List<List<LiveFile>> selectGroups() {
-        List<LiveFile> candidates = listCandidates();
         List<List<LiveFile>> groups = new ArrayList<>(grouper.groupFiles(candidates, context.getInputSpec()));
         if (task.getPurgesDeletedRows()) {
             Set<LiveFile> grouped = groups.stream().flatMap(List::stream).collect(Collectors.toSet());

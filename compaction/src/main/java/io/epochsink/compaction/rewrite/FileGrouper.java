@@ -70,18 +70,13 @@ final class FileGrouper {
 
     /** Every group has files of one partition, in the order of {@code files}. */
     List<List<LiveFile>> groupFiles(List<LiveFile> files, PartitionSpec spec) {
-        return splitByPartition(files, spec).stream()
-                .flatMap(this::groupPartition)
-                .toList();
-    }
-
-    static List<List<LiveFile>> splitByPartition(List<LiveFile> files, PartitionSpec spec) {
         StructLikeWrapper keys = StructLikeWrapper.forType(spec.partitionType());
         return files.stream()
                 .collect(Collectors.groupingBy(
                         live -> keys.copyFor(live.file().partition()), LinkedHashMap::new, Collectors.toList()))
                 .values()
                 .stream()
+                .flatMap(this::groupPartition)
                 .toList();
     }
 

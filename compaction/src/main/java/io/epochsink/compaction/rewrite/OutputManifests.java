@@ -37,12 +37,10 @@ final class OutputManifests {
         task = context.task();
     }
 
-    /** Puts {@code files}, if there are any, into a manifest of their own. */
-    void deferFiles(List<LiveFile> files, int level) {
-        if (!files.isEmpty()) {
-            ManifestWriter<DataFile> writer = createWriter(level);
-            files.forEach(file -> pendingWriters.put(file, writer));
-        }
+    /** Puts {@code files} into a pending manifest of their own. */
+    void deferFiles(List<LiveFile> files) {
+        ManifestWriter<DataFile> writer = createWriter(CompactionStage.PENDING.getLevel());
+        files.forEach(file -> pendingWriters.put(file, writer));
     }
 
     void replaceFiles(Replacement replacement) {

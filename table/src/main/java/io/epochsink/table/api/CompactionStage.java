@@ -11,23 +11,14 @@ public enum CompactionStage {
     /** Staged files that were concatenated, and are not yet sorted or dictionary-encoded. */
     MERGED(1),
 
-    /** Files below the final size. Version 0.1 also wrote the levels between this one's and the next. */
+    /** Files below the final size. Version 0.1 also wrote the levels between this one's and that of {@link #PENDING}. */
     OPEN(2),
-
-    /** Final files that are to be sorted together, so that their key ranges are disjoint. */
-    KEY_RANGE_PENDING(98),
 
     /** Files that a task has left for a task of their own. */
     PENDING(99),
 
     /** Files of the final size, and other clients' files. Each merge of such manifests adds 1 to the level. */
     FINAL(100);
-
-    /** The level of the final files whose partition may get further files for the key-range pass. */
-    public static final int KEY_RANGE_WAITING_LEVEL = 999;
-
-    /** The key-range pass has finished with final files from this level on. */
-    public static final int KEY_RANGE_FINISHED_LEVEL = 1_000;
 
     private static final ImmutableList<CompactionStage> LAST_FIRST =
             ImmutableList.copyOf(values()).reverse();

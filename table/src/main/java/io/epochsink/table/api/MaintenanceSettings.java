@@ -3,7 +3,6 @@ package io.epochsink.table.api;
 import com.google.common.base.Strings;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.Collections;
@@ -44,9 +43,6 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
      *
      * @param interval the longest time for which new files wait for a rewrite
      * @param leaseCommitCount the number of commits within which a rewrite must finish
-     * @param keyRangeFileCount how many final files of a partition are sorted together, or 0. A lookup then reads one row group
-     *     for that many files. It is off by default, because it doubles the cost of compaction; turn it on for a sorted table
-     *     with frequent lookups. See journal/key-range-pass.md.
      */
     public record Rewrites(
             boolean mergesManifests,
@@ -54,8 +50,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
             boolean chainsSnapshots,
             Duration interval,
             long leaseCommitCount,
-            long targetFileBytes,
-            int keyRangeFileCount) {}
+            long targetFileBytes) {}
 
     /**
      * Orphan removal and ledger trimming.
@@ -168,8 +163,7 @@ public record MaintenanceSettings(Expiry expiry, Rewrites rewrites, Cleanup clea
                         reader.readFlag("epochsink.rewrite.chain-snapshots"),
                         reader.readDuration("epochsink.rewrite.interval-ms", Duration.ofSeconds(10), 0),
                         reader.readNumber("epochsink.rewrite.lease-commits", 10_000, 1),
-                        reader.readNumber("write.target-file-size-bytes", 512L << 20, 1),
-                        Ints.saturatedCast(reader.readNumber("epochsink.compaction.key-range-files", 0, 0))),
+                        reader.readNumber("write.target-file-size-bytes", 512L << 20, 1)),
                 new Cleanup(
                         reader.isEnabled(Task.ORPHAN_REMOVAL),
                         Task.ORPHAN_REMOVAL.listOwnFlags().stream().allMatch(reader::readFlag),

@@ -50,8 +50,7 @@ record CompactionPolicy(
     record Batch(int level, List<TrackedManifest> inputs, Mode mode) {
         enum Mode {
             COMPACT_FILES,
-            KEEP_FILES,
-            SORT_KEY_RANGES
+            KEEP_FILES
         }
 
         Batch(int level, List<TrackedManifest> inputs) {
@@ -77,7 +76,7 @@ record CompactionPolicy(
             case NEW, MERGED -> planNewData(manifests);
             case OPEN -> createBatches(CompactionStage.FINAL.getLevel(), selectOpen(manifests));
             // The smallest first, so that few manifests are pending at a time.
-            case PENDING, KEY_RANGE_PENDING ->
+            case PENDING ->
                 sortBySize(manifests).stream().map(Batch::createSingle).toList();
             case FINAL -> createBatches(level + 1, FINAL_LIMITS.splitManifests(selectSmall(manifests), rest -> false));
         };

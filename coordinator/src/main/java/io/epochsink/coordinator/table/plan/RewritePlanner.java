@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.table.plan;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
@@ -115,17 +114,7 @@ final class RewritePlanner {
                 .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
                 .toList();
         boolean hasManifestBacklog = countNewManifests(available) > CompactionPolicy.MAX_WAITING_NEW_MANIFESTS;
-        // The key-range pass purges only the files that it sorts.
-        List<Batch> keyRangeBatches = settings.compactsFiles() && settings.keyRangeFileCount() > 1
-                ? new KeyRangePolicy(policy.inactiveSequenceNumber())
-                        .planBatches(available.stream()
-                                .filter(needsPurge
-                                        .or(TrackedManifest::isIsolated)
-                                        .negate())
-                                .toList())
-                : List.of();
-        for (Batch batch : Iterables.concat(
-                planBatches(selectUnplanned(available, keyRangeBatches), policy, needsPurge), keyRangeBatches)) {
+        for (Batch batch : planBatches(available, policy, needsPurge)) {
             boolean isMerge = batch.level() == CompactionStage.MERGED.getLevel();
             boolean keepsFiles = !settings.compactsFiles()
                     || batch.mode() == Batch.Mode.KEEP_FILES
@@ -136,7 +125,6 @@ final class RewritePlanner {
                     .setKeepsFiles(keepsFiles)
                     .setPurgesDeletedRows(
                             settings.compactsFiles() && batch.inputs().stream().anyMatch(needsPurge))
-                    .setKeyRangeFileCount(batch.mode() == Batch.Mode.SORT_KEY_RANGES ? settings.keyRangeFileCount() : 0)
                     .setTargetFileBytes(settings.targetFileBytes())
                     .setInactiveSequenceNumber(policy.inactiveSequenceNumber())
                     .setFinalBytesPerRow(finalBytesPerRow));
@@ -182,7 +170,6 @@ final class RewritePlanner {
                 .forEach(manifest -> manifest.analysis = isRewritable(manifest)
                         ? ManifestAnalysis.NONE
                         : new ManifestAnalysis(
-                                0,
                                 0,
                                 listManifests(true).stream()
                                         .collect(Collectors.toMap(
@@ -245,7 +232,9 @@ final class RewritePlanner {
         List<Batch> batches = new ArrayList<>();
         tiers.forEach((tier, members) -> batches.addAll(policy.planLevel(tier.level(), members)));
 
-        for (TrackedManifest manifest : selectUnplanned(available, batches)) {
+        Set<TrackedManifest> remaining = new LinkedHashSet<>(available);
+        batches.forEach(batch -> batch.inputs().forEach(remaining::remove));
+        for (TrackedManifest manifest : remaining) {
             if (needsPurge.test(manifest) || manifest.isIsolated()) {
                 batches.add(Batch.createSingle(manifest));
             } else if (!manifest.isTransient() && manifest.info.getAddedFileCount() > 0) {
@@ -254,12 +243,6 @@ final class RewritePlanner {
             }
         }
         return batches;
-    }
-
-    private static List<TrackedManifest> selectUnplanned(List<TrackedManifest> manifests, List<Batch> batches) {
-        Set<TrackedManifest> remaining = new LinkedHashSet<>(manifests);
-        batches.forEach(batch -> batch.inputs().forEach(remaining::remove));
-        return List.copyOf(remaining);
     }
 
     private CompactionPolicy advancePolicy(TableVersion table, Rewrites settings, long nowNanos) {
@@ -319,8 +302,7 @@ final class RewritePlanner {
                 isAffected.put(deletes.getLocation(), effects.contains(Optional.of(true)));
             }
         }
-        long inactive = rewrite.task().getInactiveSequenceNumber();
-        return new ManifestAnalysis(inactive, rewrite.task().getKeyRangeFileCount() > 0 ? inactive : 0, isAffected);
+        return new ManifestAnalysis(rewrite.task().getInactiveSequenceNumber(), isAffected);
     }
 
     /** A manifest list has no file sizes, so the table's mean row size stands in until a final file was written. */

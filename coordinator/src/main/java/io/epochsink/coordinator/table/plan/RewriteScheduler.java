@@ -19,7 +19,6 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
-import io.epochsink.table.v1.RewriteTaskOrBuilder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,9 +47,6 @@ final class RewriteScheduler {
 
     private static final int MIN_URGENT_FILE_COUNT = 500;
 
-    /** The key-range pass takes minutes for each task, so it gets only this fraction of the tasks of another kind. */
-    private static final int KEY_RANGE_DIVISOR = 8;
-
     /** Until the commit, another client's orphan removal sees the outputs as orphans. */
     private static final Duration MAX_UNVERIFIED_AGE = StagedFileAge.MAX_UNVERIFIED_AGE;
 
@@ -59,19 +55,6 @@ final class RewriteScheduler {
 
     /** A view, with its settings and the manifests of its head. */
     private record Head(TableView view, Rewrites settings, List<LiveManifest> manifests, ManifestIndex index) {}
-
-    private enum TaskKind {
-        MERGE,
-        FINAL,
-        KEY_RANGE;
-
-        static TaskKind ofTask(RewriteTaskOrBuilder task) {
-            if (task.getKeyRangeFileCount() > 0) {
-                return KEY_RANGE;
-            }
-            return CompactionStage.isMerge(task) ? MERGE : FINAL;
-        }
-    }
 
     private enum AdoptionState {
         NOT_STARTED,
@@ -299,13 +282,12 @@ final class RewriteScheduler {
         int capacity = context.store().getRewriteCapacity();
         // Each kind has a share, so that neither long tasks nor a backlog of short ones starves the other.
         int limit = Math.min(capacity, Math.max(1, capacity / 2));
-        Multiset<TaskKind> runningByKind = HashMultiset.create(Lists.transform(running, TaskKind::ofTask));
+        Multiset<Boolean> runningByIsMerge = HashMultiset.create(Lists.transform(running, CompactionStage::isMerge));
         for (RewriteTask.Builder planned : planner.planTasks(
                 current.view().getVersion(), claimed, settings, context.loop().getNanoTime())) {
-            TaskKind kind = TaskKind.ofTask(planned);
-            if (runningByKind.count(kind)
-                    < (kind == TaskKind.KEY_RANGE ? Math.max(1, limit / KEY_RANGE_DIVISOR) : limit)) {
-                runningByKind.add(kind);
+            boolean isMerge = CompactionStage.isMerge(planned);
+            if (runningByIsMerge.count(isMerge) < limit) {
+                runningByIsMerge.add(isMerge);
                 startTask(current, planned, settings);
             }
         }

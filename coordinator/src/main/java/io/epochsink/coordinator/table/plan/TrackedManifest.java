@@ -21,12 +21,10 @@ final class TrackedManifest {
      * What tasks have established about a manifest. Manifests are immutable, so it stays true, also after a rollback.
      *
      * @param inactiveSequenceNumber that of the latest task that grouped its files
-     * @param keyRangeSequenceNumber the same, if that task was a part of the key-range pass
      * @param isAffectedByDeletes by the location of each delete manifest that was examined, whether it may delete a row
      */
-    record ManifestAnalysis(
-            long inactiveSequenceNumber, long keyRangeSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
-        static final ManifestAnalysis NONE = new ManifestAnalysis(0, 0, Map.of());
+    record ManifestAnalysis(long inactiveSequenceNumber, Map<String, Boolean> isAffectedByDeletes) {
+        static final ManifestAnalysis NONE = new ManifestAnalysis(0, Map.of());
     }
 
     final ManifestInfo info;

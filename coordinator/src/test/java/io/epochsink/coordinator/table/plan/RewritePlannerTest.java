@@ -96,26 +96,6 @@ class RewritePlannerTest {
     }
 
     @Test
-    void keyRangePassExaminesAManifestOnceAndNeverDelaysAPurge() {
-        settings = MaintenanceSettings.parseProperties(Map.of("epochsink.compaction.key-range-files", "8"))
-                .rewrites();
-        addManifest(CompactionStage.FINAL.getLevel(), 10);
-        assertThat(planAfter(Duration.ZERO)).isEmpty();
-
-        RewriteTask selection = Iterables.getOnlyElement(planAfter(Duration.ofMinutes(1)));
-        assertThat(selection.getKeyRangeFileCount()).isEqualTo(8);
-        commitRewrite(selection, CompactionStage.KEY_RANGE_WAITING_LEVEL);
-        assertThat(planAfter(Duration.ofHours(1))).isEmpty();
-
-        addManifest(CompactionStage.KEY_RANGE_PENDING.getLevel(), 10);
-        addDeleteManifest();
-        assertThat(planAfter(Duration.ZERO)).singleElement().matches(task -> task.getKeyRangeFileCount() == 8);
-        assertThat(planAfter(Duration.ofMinutes(1)))
-                .hasSize(2)
-                .allMatch(task -> task.getPurgesDeletedRows() && task.getKeyRangeFileCount() == 0);
-    }
-
-    @Test
     void smallFilesOfOldDataAreGroupedWhileNewDataArrives() {
         List<ManifestInfo> open = List.of(
                 addManifest(CompactionStage.OPEN.getLevel(), 1), addManifest(CompactionStage.OPEN.getLevel(), 1));

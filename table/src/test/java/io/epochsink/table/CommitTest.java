@@ -231,15 +231,15 @@ class CommitTest extends SimulatedTableTest {
     }
 
     @Test
-    void refusesTableAfterUpgradeToFormatVersion4() {
+    void refusesTableAfterUpgradeToFormatVersion3() {
         TestJob job = startJob();
         PreparedEpoch epoch = job.prepareEpoch();
-        fixture.loadTable().updateProperties().set("format-version", "4").commit();
+        fixture.loadTable().updateProperties().set("format-version", "3").commit();
 
         assertThat(committer.buildResult(job.toBatch(epoch)))
                 .isInstanceOfSatisfying(
                         BuildResult.Uncommittable.class,
-                        result -> assertThat(result.reason()).contains("format-version is 4"));
+                        result -> assertThat(result.reason()).contains("format-version is 3"));
     }
 
     @Test

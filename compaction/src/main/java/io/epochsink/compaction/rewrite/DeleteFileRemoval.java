@@ -15,7 +15,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
-import org.apache.iceberg.util.ScanTaskUtil;
 
 /**
  * The execution of one task whose inputs are delete manifests. It relies on no earlier purge: it applies the delete files
@@ -79,7 +78,7 @@ record DeleteFileRemoval(TaskContext context, GroupCompactor compactor) {
     private RewriteResult writeRemovedEntries() throws IOException {
         RewriteResult.Builder result = RewriteResult.newBuilder();
         ManifestWriter<DeleteFile> writer = ManifestFiles.writeDeleteManifest(
-                context.getManifestFormatVersion(),
+                Manifests.TABLE_FORMAT_VERSION,
                 context.getInputSpec(),
                 context.createManifestFile(context.task().getLevel()),
                 null);
@@ -87,7 +86,7 @@ record DeleteFileRemoval(TaskContext context, GroupCompactor compactor) {
             for (DeleteFile file :
                     DeleteFiles.readManifests(context.task().getInputsList(), context.io(), context.specs())) {
                 writer.delete(file.copyWithoutStats(), file.dataSequenceNumber(), file.fileSequenceNumber());
-                result.setRemovedBytes(result.getRemovedBytes() + ScanTaskUtil.contentSizeInBytes(file));
+                result.setRemovedBytes(result.getRemovedBytes() + file.fileSizeInBytes());
                 if (DeleteFiles.isEqualityDelete(file)) {
                     result.setRemovedEqualityDeleteCount(result.getRemovedEqualityDeleteCount() + file.recordCount());
                 } else {

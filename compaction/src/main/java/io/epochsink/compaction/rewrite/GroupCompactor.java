@@ -108,8 +108,7 @@ final class GroupCompactor implements AutoCloseable {
         if (context.getInputSpec().isPartitioned()) {
             partition.withPartition(files.get(0).partition());
         }
-        // In a concatenation, rows would lose the ids that they inherit from their files.
-        if (purgedRowCount == 0 && CompactionStage.isMerge(context.task()) && !context.hasRowLineage()) {
+        if (purgedRowCount == 0 && CompactionStage.isMerge(context.task())) {
             try {
                 List<DataFile> merged = writeWithinBudget(
                         context,

@@ -43,11 +43,11 @@ public final class ManifestRewriter implements AutoCloseable {
     public RewriteResult rewrite(RewriteTask task) {
         checkArgument(
                 task.getFormatVersion() >= RewriteExecutor.MIN_TASK_FORMAT_VERSION
-                        && task.getFormatVersion() <= RewriteExecutor.ROW_LINEAGE_TASK_FORMAT_VERSION,
+                        && task.getFormatVersion() <= RewriteExecutor.TASK_FORMAT_VERSION,
                 "Cannot execute a rewrite task of format version %s, expected %s to %s",
                 task.getFormatVersion(),
                 RewriteExecutor.MIN_TASK_FORMAT_VERSION,
-                RewriteExecutor.ROW_LINEAGE_TASK_FORMAT_VERSION);
+                RewriteExecutor.TASK_FORMAT_VERSION);
         return stalls.trackTask(
                 task, storage, tracked -> runTask(bindDroppedColumns(TaskContext.create(task, tracked))));
     }

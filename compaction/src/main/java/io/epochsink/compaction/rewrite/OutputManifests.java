@@ -102,8 +102,7 @@ final class OutputManifests {
     }
 
     private ManifestWriter<DataFile> createWriter(int level) {
-        return Manifests.createWriter(
-                context.getManifestFormatVersion(), context.getInputSpec(), context.createManifestFile(level));
+        return Manifests.createWriter(context.getInputSpec(), context.createManifestFile(level));
     }
 
     private static ManifestInfo storeManifest(ManifestWriter<DataFile> writer) throws IOException {

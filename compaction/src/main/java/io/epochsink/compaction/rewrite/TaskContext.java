@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.epochsink.compaction.rewrite.columns.OutputFormat;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
-import io.epochsink.table.api.RewriteExecutor;
-import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.rows.DeletedRows;
@@ -17,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
@@ -60,23 +57,9 @@ record TaskContext(
         return requireNonNull(specs.get(task.getInputs(0).getSpecId()), "The task lacks the spec of its inputs");
     }
 
-    boolean hasRowLineage() {
-        return task.getFormatVersion() >= RewriteExecutor.ROW_LINEAGE_TASK_FORMAT_VERSION;
-    }
-
-    int getManifestFormatVersion() {
-        return hasRowLineage() ? Manifests.ROW_LINEAGE_FORMAT_VERSION : Manifests.TABLE_FORMAT_VERSION;
-    }
-
-    Schema getOutputSchema() {
-        return hasRowLineage() ? MetadataColumns.schemaWithRowLineage(schema) : schema;
-    }
-
     OutputFormat createFormat() {
         return new OutputFormat(
-                getOutputSchema(),
-                SortOrderParser.fromJson(schema, task.getSortOrderJson()),
-                task.getWritePropertiesMap());
+                schema, SortOrderParser.fromJson(schema, task.getSortOrderJson()), task.getWritePropertiesMap());
     }
 
     OutputFile createManifestFile(int level) {

@@ -54,7 +54,6 @@ final class CommitContext {
     /** Returns the layout that {@code view} gives the job, without a refusal of schema changes. */
     TableLayout getLayout(TableView view, JobState job) {
         TableLayout.Builder layout = view.getLayout(job.getSpec()).toBuilder();
-        layout.setHasDefaultValues(hasStateVersion5 && layout.getHasDefaultValues());
         return layout.setStoresFieldIdentities(true).build();
     }
 

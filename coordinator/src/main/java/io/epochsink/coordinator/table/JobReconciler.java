@@ -305,8 +305,6 @@ final class JobReconciler {
         TableLayout current = job.getLayout();
         if (layout.getSchemaJson().equals(current.getSchemaJson())
                 || !Jobs.isRunnable(job)
-                // Readers give a file without the column its initial default, which may differ from the write default.
-                || layout.getHasDefaultValues()
                 // An application encodes typed rows by its layout, so no epoch can show that it needs a new column.
                 || job.getSpec().getSource().getType().equals("application")
                 || Jobs.findSchemaRequest(job).isPresent()

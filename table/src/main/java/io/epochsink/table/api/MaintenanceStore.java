@@ -18,7 +18,7 @@ public interface MaintenanceStore {
      * A manifest of the head of {@code main}.
      *
      * @param level how many rewrites produced it: 0 for an epoch's manifest and for another client's
-     * @param hasWritableSpec false if engines disagree on the encoding of its partition values, or it still lacks its row ids
+     * @param hasWritableSpec false if engines disagree on the encoding of its partition values
      */
     record LiveManifest(ManifestInfo info, int level, boolean hasWritableSpec) {}
 

@@ -1,13 +1,11 @@
 package io.epochsink.table.api;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -49,7 +47,6 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
                 && getLeaseFloor(base) <= task.getMaxBaseSequenceNumber()
                 && base.rollbackSequenceNumber() <= task.getPlannedSequenceNumber()
                 && manifests.locations().containsAll(getLocations(task.getInputsList()))
-                && keepsRowIds(base, manifests)
                 && (!dropsDeleteFiles(task) || areDeletesUnused(manifests))
                 && (result.getPurgedRowCount() == 0 || areDeletesInForce(manifests));
     }
@@ -79,27 +76,6 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
                 ? Optional.empty()
                 : Optional.of("its inputs have %d rows, of which %d are deleted, and its outputs %d"
                         .formatted(inputRowCount, result.getPurgedRowCount(), outputRowCount));
-    }
-
-    /**
-     * The outputs have the row ids that the inputs had in the task. An upgrade assigns the first ones, in the next snapshot, which
-     * may be in the same request. A rollback or a restore to before the upgrade removes them.
-     */
-    private boolean keepsRowIds(TableVersion base, ManifestIndex manifests) {
-        if (dropsDeleteFiles(task)) {
-            return true;
-        }
-        if (!base.hasRowLineage()) {
-            return task.getInputsList().stream().noneMatch(ManifestInfo::hasFirstRowId);
-        }
-        Map<String, ManifestInfo> inputs = Maps.uniqueIndex(task.getInputsList(), ManifestInfo::getLocation);
-        return manifests.dataManifests().stream().allMatch(current -> {
-            ManifestInfo input = inputs.get(current.getLocation());
-            return input == null
-                    || (input.hasFirstRowId()
-                            && current.hasFirstRowId()
-                            && input.getFirstRowId() == current.getFirstRowId());
-        });
     }
 
     /** A rollback can undo a delete whose rows the outputs lack. */

@@ -10,9 +10,6 @@ public interface RewriteExecutor extends AutoCloseable {
     /** The version of {@link RewriteTask} and of its result, which are sent between processes and never stored. */
     int TASK_FORMAT_VERSION = 4;
 
-    /** That of a task of a table with row lineage. Release 0.4.0, whose outputs would lack it, refuses the task. */
-    int ROW_LINEAGE_TASK_FORMAT_VERSION = 5;
-
     /** Release 0.4.0 gives this version to a task that involves no delete file. */
     int MIN_TASK_FORMAT_VERSION = 2;
 

@@ -46,9 +46,6 @@ public record TableVersion(
     public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
     public static final String SAVED_THROUGH_PROPERTY = "epochsink.table-saved-through";
 
-    /** Iceberg's reserved name, which no catalog stores. {@link #properties} has it from version 3 on. */
-    public static final String FORMAT_VERSION_PROPERTY = "format-version";
-
     /** Describes a version whose only known rollbacks are those of its retained {@code snapshots}. */
     public TableVersion(
             String uuid,
@@ -141,9 +138,5 @@ public record TableVersion(
         return Stream.iterate(snapshots.get(snapshotId), Objects::nonNull, child -> snapshots.get(child.parentId()))
                 .limit(snapshots.size())
                 .toList();
-    }
-
-    public boolean hasRowLineage() {
-        return properties.getOrDefault(FORMAT_VERSION_PROPERTY, "").equals("3");
     }
 }

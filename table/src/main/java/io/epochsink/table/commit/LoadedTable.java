@@ -52,7 +52,6 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.PropertyUtil;
 
 /** The view of a table that exists. */
@@ -442,8 +441,6 @@ public final class LoadedTable implements TableView {
                 .addAllStorageProperties(storageConfig.getValidProperties(name))
                 .setFormatVersion(metadata.formatVersion())
                 .setSchemaJson(SchemaParser.toJson(metadata.schema()))
-                .setHasDefaultValues(TypeUtil.indexById(metadata.schema().asStruct()).values().stream()
-                        .anyMatch(field -> field.writeDefaultLiteral() != null))
                 .addAllFormerFields(FormerFields.listFields(metadata, ColumnHistory.readFrom(metadata, earlierSchemas)))
                 .setPartitionSpecJson(PartitionSpecParser.toJson(metadata.spec()))
                 .setDataLocation(staging.data())

@@ -82,7 +82,6 @@ public final class RequestBuilder {
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
     private final Map<String, SnapshotRef> otherReferences = new TreeMap<>();
     private final SnapshotChain chain;
-    private final RowIdAssigner rowIds;
     private List<MetadataUpdate> sortOrderUpdates = List.of();
 
     private @Nullable Schema newSchema;
@@ -110,7 +109,6 @@ public final class RequestBuilder {
         head = base.getMetadata().currentSnapshot();
         this.baseManifests = baseManifests;
         chain = new SnapshotChain(base.getMetadata().lastSequenceNumber(), baseManifests);
-        rowIds = new RowIdAssigner(base.getMetadata().nextRowId());
         // Nessie makes the schema of each added snapshot the current one, which would undo another client's change.
         chain.addAssertion(Assertion.SCHEMA_ID);
         publishedEpochs = base.isDeadLetterTable()
@@ -428,18 +426,12 @@ public final class RequestBuilder {
         if (parent != null) {
             json.put("parent-snapshot-id", parent.snapshotId());
         }
-        List<ManifestInfo> manifests = next.manifests();
-        if (Manifests.hasRowLineage(metadata)) {
-            long firstRowId = rowIds.getNextRowId();
-            manifests = rowIds.assignIds(manifests);
-            json.put("first-row-id", firstRowId).put("added-rows", rowIds.getNextRowId() - firstRowId);
-        }
         summary.forEach(json.putObject("summary")::put);
         Snapshot snapshot = SnapshotParser.fromJson(json.toString());
         // Also other clients' manifests, into which they may have merged our files.
         snapshots.put(
                 snapshot,
-                manifests.stream()
+                next.manifests().stream()
                         .map(manifest ->
                                 PortableSummaries.removeUuidRanges(manifest, metadata.spec(manifest.getSpecId())))
                         .toList());

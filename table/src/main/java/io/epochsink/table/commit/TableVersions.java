@@ -8,7 +8,6 @@ import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.SnapshotInfo.Origin;
 import io.epochsink.table.api.TableVersion;
-import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.Summaries;
 import java.time.Duration;
 import java.util.Comparator;
@@ -57,7 +56,7 @@ public final class TableVersions {
                 table.getHeadSnapshotId(),
                 snapshots,
                 describeReferences(metadata),
-                describeProperties(metadata),
+                metadata.properties(),
                 Maps.toMap(
                         table.getWatermarks().keySet(),
                         job -> table.findWatermark(job).orElseThrow()),
@@ -143,14 +142,5 @@ public final class TableVersions {
 
     private static @Nullable Duration toDuration(@Nullable Long millis) {
         return millis == null ? null : Duration.ofMillis(millis);
-    }
-
-    private static Map<String, String> describeProperties(TableMetadata metadata) {
-        return Manifests.hasRowLineage(metadata)
-                ? ImmutableMap.<String, String>builder()
-                        .putAll(metadata.properties())
-                        .put(TableVersion.FORMAT_VERSION_PROPERTY, Integer.toString(metadata.formatVersion()))
-                        .buildKeepingLast()
-                : metadata.properties();
     }
 }

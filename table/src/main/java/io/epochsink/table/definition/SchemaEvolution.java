@@ -121,9 +121,7 @@ public final class SchemaEvolution {
                         .allMatch(Boolean::booleanValue)
                 && fields.stream()
                         .skip(kept.size())
-                        // Readers give the initial default to each row of a file that lacks the field.
-                        .allMatch(field ->
-                                field.isOptional() && field.writeDefault() == null && field.initialDefault() == null);
+                        .allMatch(field -> field.isOptional() && field.writeDefault() == null);
     }
 
     private static TableMetadata applyUnion(String table, TableMetadata metadata, Schema requested) {

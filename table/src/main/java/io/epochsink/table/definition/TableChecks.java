@@ -5,6 +5,7 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.metadata.ColumnHistory;
+import io.epochsink.table.metadata.Manifests;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,7 +26,6 @@ import org.apache.iceberg.types.Types;
 
 /** Checks that epochsink can write a table correctly. Each method throws {@link InvalidJobException} if it cannot. */
 public final class TableChecks {
-    private static final List<String> FORMAT_VERSIONS = List.of("2", "3");
     private static final List<String> CODECS = List.of("zstd", "gzip", "snappy", "uncompressed");
     private static final Set<Type.TypeID> VERSION_3_TYPES = Set.of(
             Type.TypeID.TIMESTAMP_NANO,
@@ -136,8 +136,8 @@ public final class TableChecks {
     }
 
     static void checkFormatVersion(String table, String version) {
-        if (!FORMAT_VERSIONS.contains(version)) {
-            throw refuseTable(table, "its format-version is " + version + ", and only versions 2 and 3 are supported");
+        if (!version.equals(Integer.toString(Manifests.TABLE_FORMAT_VERSION))) {
+            throw refuseTable(table, "its format-version is " + version + ", and only version 2 is supported");
         }
     }
 
@@ -168,7 +168,7 @@ public final class TableChecks {
             if (VERSION_3_TYPES.contains(field.type().typeId())) {
                 throw refuseTable(
                         table,
-                        "column '%s' has type %s, which is not supported"
+                        "column '%s' has type %s, which needs format-version 3"
                                 .formatted(schema.findColumnName(id), field.type()));
             }
             if (field.type() instanceof Types.DecimalType decimal && decimal.scale() > decimal.precision()) {

@@ -1,7 +1,5 @@
 package io.epochsink.table.maintenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
@@ -58,23 +56,17 @@ public final class RewriteFiles {
                         field.transform().isIdentity() && metadata.schema().findField(field.sourceId()) == null)
                 .anyMatch(field -> metadata.schemas().stream()
                         .anyMatch(schema -> schema.findType(field.sourceId()) instanceof Types.FixedType));
-        // No rewrite is applicable between an upgrade and the next snapshot, which assigns the row ids.
-        boolean awaitsRowIds = Manifests.hasRowLineage(metadata)
-                && requireNonNull(metadata.currentSnapshot()).firstRowId() == null;
         return new LiveManifest(
                 manifest,
                 TableLocations.getManifestLevel(manifest.getLocation()),
-                TableChecks.findUnportableField(spec).isEmpty() && !hasDroppedFixedColumn && !awaitsRowIds);
+                TableChecks.findUnportableField(spec).isEmpty() && !hasDroppedFixedColumn);
     }
 
     /** Adds the description of {@code table}, so that the task needs no catalog. */
     public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
         TableLayout layout = table.getDataLayout();
         return task.toBuilder()
-                .setFormatVersion(
-                        Manifests.hasRowLineage(table.getMetadata())
-                                ? RewriteExecutor.ROW_LINEAGE_TASK_FORMAT_VERSION
-                                : RewriteExecutor.TASK_FORMAT_VERSION)
+                .setFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
                 .setLocationsJson(table.getLocations().toJson())
                 .setSchemaJson(layout.getSchemaJson())

@@ -54,9 +54,10 @@ final class AvroFiles {
         // The file writer's own encoder is unbuffered, and takes a lock for each byte.
         BinaryEncoder out = EncoderFactory.get().binaryEncoder(record, null);
         try (DataFileWriter<Object> writer = new DataFileWriter<>(new GenericDatumWriter<>())) {
-            writer.setMeta("format-version", Manifests.TABLE_FORMAT_VERSION);
             metadata.forEach(writer::setMeta);
-            writer.setCodec(codec).create(schema, content, syncMarker);
+            writer.setMeta("format-version", Manifests.TABLE_FORMAT_VERSION)
+                    .setCodec(codec)
+                    .create(schema, content, syncMarker);
             for (T value : values) {
                 record.reset();
                 encoder.encodeRecord(value, out);

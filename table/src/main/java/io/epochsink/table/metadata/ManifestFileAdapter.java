@@ -79,11 +79,6 @@ record ManifestFileAdapter(ManifestInfo info) implements ManifestFile {
     }
 
     @Override
-    public @Nullable Long firstRowId() {
-        return info.hasFirstRowId() ? info.getFirstRowId() : null;
-    }
-
-    @Override
     public ManifestFile copy() {
         return this;
     }

@@ -34,7 +34,6 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.types.TypeUtil;
 
 /**
  * Reads and writes the manifest lists of one table, and caches the latest ones. Iceberg's own writer is not public, and
@@ -45,28 +44,24 @@ public final class ManifestLists {
     private static final int CACHE_SIZE = 32;
 
     private static final int MEAN_CHUNK_SIZE = 251;
-    private static final Schema SCHEMA = new Schema(
-            ManifestFile.PATH,
-            ManifestFile.LENGTH,
-            ManifestFile.SPEC_ID,
-            ManifestFile.MANIFEST_CONTENT.asRequired(),
-            ManifestFile.SEQUENCE_NUMBER.asRequired(),
-            ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
-            ManifestFile.SNAPSHOT_ID,
-            ManifestFile.ADDED_FILES_COUNT.asRequired(),
-            ManifestFile.EXISTING_FILES_COUNT.asRequired(),
-            ManifestFile.DELETED_FILES_COUNT.asRequired(),
-            ManifestFile.ADDED_ROWS_COUNT.asRequired(),
-            ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
-            ManifestFile.DELETED_ROWS_COUNT.asRequired(),
-            ManifestFile.PARTITION_SUMMARIES,
-            ManifestFile.KEY_METADATA);
-
-    private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(SCHEMA, "manifest_file");
-    private static final org.apache.avro.Schema AVRO_SCHEMA_WITH_ROW_IDS =
-            AvroSchemaUtil.convert(TypeUtil.join(SCHEMA, new Schema(ManifestFile.FIRST_ROW_ID)), "manifest_file");
-
-    private record Chunk(List<ManifestInfo> manifests, boolean hasRowIds) {}
+    private static final org.apache.avro.Schema AVRO_SCHEMA = AvroSchemaUtil.convert(
+            new Schema(
+                    ManifestFile.PATH,
+                    ManifestFile.LENGTH,
+                    ManifestFile.SPEC_ID,
+                    ManifestFile.MANIFEST_CONTENT.asRequired(),
+                    ManifestFile.SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.MIN_SEQUENCE_NUMBER.asRequired(),
+                    ManifestFile.SNAPSHOT_ID,
+                    ManifestFile.ADDED_FILES_COUNT.asRequired(),
+                    ManifestFile.EXISTING_FILES_COUNT.asRequired(),
+                    ManifestFile.DELETED_FILES_COUNT.asRequired(),
+                    ManifestFile.ADDED_ROWS_COUNT.asRequired(),
+                    ManifestFile.EXISTING_ROWS_COUNT.asRequired(),
+                    ManifestFile.DELETED_ROWS_COUNT.asRequired(),
+                    ManifestFile.PARTITION_SUMMARIES,
+                    ManifestFile.KEY_METADATA),
+            "manifest_file");
 
     private final ObjectStorage storage;
     private final boolean requiresAncestorLists;
@@ -78,7 +73,7 @@ public final class ManifestLists {
     private final byte[] syncMarker = new byte[DataFileConstants.SYNC_SIZE];
 
     /** The compressed Avro blocks of the latest list, so that a commit does not encode a backlog of manifests again. */
-    private volatile Map<Chunk, byte[]> blocksByChunk = Map.of();
+    private volatile Map<List<ManifestInfo>, byte[]> blocksByChunk = Map.of();
 
     public ManifestLists(ObjectStorage storage) {
         this(storage, false);
@@ -161,17 +156,11 @@ public final class ManifestLists {
     /** As {@link #encodeList(Snapshot, List)}, with {@link ManifestListHeader#epochsByJob}. */
     public byte[] encodeList(Snapshot snapshot, List<ManifestInfo> manifests, Map<String, Long> epochsByJob) {
         Map<String, String> metadata = ManifestListHeader.formatHeader(snapshot, epochsByJob);
-        boolean hasRowIds = snapshot.firstRowId() != null;
-        if (hasRowIds) {
-            metadata.put("format-version", Integer.toString(Manifests.ROW_LINEAGE_FORMAT_VERSION));
-            metadata.put("first-row-id", Long.toString(snapshot.firstRowId()));
-        }
         cache.put(getCacheKey(snapshot), manifests);
-        List<byte[]> parts = new ArrayList<>(List.of(encodeFile(metadata, new Chunk(List.of(), hasRowIds))));
-        Map<Chunk, byte[]> previous = blocksByChunk;
-        Map<Chunk, byte[]> current = new HashMap<>();
-        for (List<ManifestInfo> part : splitIntoChunks(manifests)) {
-            Chunk chunk = new Chunk(part, hasRowIds);
+        List<byte[]> parts = new ArrayList<>(List.of(encodeFile(metadata, List.of())));
+        Map<List<ManifestInfo>, byte[]> previous = blocksByChunk;
+        Map<List<ManifestInfo>, byte[]> current = new HashMap<>();
+        for (List<ManifestInfo> chunk : splitIntoChunks(manifests)) {
             byte[] blocks = Objects.requireNonNullElseGet(previous.get(chunk), () -> encodeBlocks(chunk));
             current.put(chunk, blocks);
             parts.add(blocks);
@@ -198,24 +187,19 @@ public final class ManifestLists {
         return chunks;
     }
 
-    private byte[] encodeBlocks(Chunk chunk) {
+    private byte[] encodeBlocks(List<ManifestInfo> chunk) {
         byte[] file = encodeFile(Map.of(), chunk);
         return Arrays.copyOfRange(file, Bytes.indexOf(file, syncMarker) + syncMarker.length, file.length);
     }
 
-    private byte[] encodeFile(Map<String, String> metadata, Chunk chunk) {
+    private byte[] encodeFile(Map<String, String> metadata, List<ManifestInfo> manifests) {
         return AvroFiles.encodeFile(
-                chunk.hasRowIds() ? AVRO_SCHEMA_WITH_ROW_IDS : AVRO_SCHEMA,
+                AVRO_SCHEMA,
                 CodecFactory.deflateCodec(Manifests.COMPRESSION_LEVEL),
                 metadata,
                 syncMarker,
-                chunk.manifests(),
-                (manifest, out) -> {
-                    encodeEntry(manifest, out);
-                    if (chunk.hasRowIds() && writePresence(manifest.hasFirstRowId(), out)) {
-                        out.writeLong(manifest.getFirstRowId());
-                    }
-                });
+                manifests,
+                ManifestLists::encodeEntry);
     }
 
     private static void encodeEntry(ManifestInfo manifest, Encoder out) throws IOException {

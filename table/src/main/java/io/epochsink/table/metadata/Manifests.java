@@ -15,17 +15,13 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.OutputFile;
 
 /** Creates and opens manifests, and converts between Iceberg's {@link ManifestFile} and {@link ManifestInfo}. */
 public final class Manifests {
-    /** Of new tables, and of every manifest whose entries have no row ids. Such a manifest is valid after an upgrade too. */
     public static final int TABLE_FORMAT_VERSION = 2;
-
-    public static final int ROW_LINEAGE_FORMAT_VERSION = 3;
     /** Every Iceberg reader supports deflate, and Iceberg's default level 9 costs several times more CPU than 1. */
     static final int COMPRESSION_LEVEL = 1;
 
@@ -39,15 +35,7 @@ public final class Manifests {
 
     /** Returns a writer whose new entries inherit the id of whichever snapshot adds the manifest. */
     public static ManifestWriter<DataFile> createWriter(PartitionSpec spec, OutputFile output) {
-        return createWriter(TABLE_FORMAT_VERSION, spec, output);
-    }
-
-    public static ManifestWriter<DataFile> createWriter(int formatVersion, PartitionSpec spec, OutputFile output) {
-        return ManifestFiles.write(formatVersion, spec, output, null, WRITER_PROPERTIES);
-    }
-
-    public static boolean hasRowLineage(TableMetadata table) {
-        return table.formatVersion() >= ROW_LINEAGE_FORMAT_VERSION;
+        return ManifestFiles.write(TABLE_FORMAT_VERSION, spec, output, null, WRITER_PROPERTIES);
     }
 
     /** Calls {@code action} with each live data file of a manifest, without its column statistics. See {@link VerifiedManifest}. */
@@ -89,9 +77,6 @@ public final class Manifests {
                 .setDeletedRowCount(manifest.deletedRowsCount());
         if (manifest.minSequenceNumber() >= 0) {
             info.setMinSequenceNumber(manifest.minSequenceNumber());
-        }
-        if (manifest.firstRowId() != null) {
-            info.setFirstRowId(manifest.firstRowId());
         }
         info.setHasUntrustedMinSequenceNumber(
                 manifest.existingFilesCount() > 0 && TableLocations.getManifestLevel(manifest.path()) == 0);

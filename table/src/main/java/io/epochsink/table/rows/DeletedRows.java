@@ -37,7 +37,6 @@ import org.apache.iceberg.io.CloseableIterator;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.CharSequenceMap;
-import org.apache.iceberg.util.ContentFileUtil;
 import org.apache.iceberg.util.StructLikeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +88,6 @@ public final class DeletedRows {
         return deletes.findDeletes(file).stream()
                 .filter(delete -> DeleteFiles.isEqualityDelete(delete)
                         || !isSupported(delete)
-                        || ContentFileUtil.isDV(delete)
                         || findPositionIndex(delete, file).isPresent())
                 .toList();
     }
@@ -124,9 +122,7 @@ public final class DeletedRows {
     }
 
     private boolean isSupported(DeleteFile delete) {
-        return (delete.format() == FileFormat.PARQUET
-                        || delete.format() == FileFormat.AVRO
-                        || ContentFileUtil.isDV(delete))
+        return (delete.format() == FileFormat.PARQUET || delete.format() == FileFormat.AVRO)
                 && (!DeleteFiles.isEqualityDelete(delete)
                         || (delete.recordCount() <= MAX_KEYS_PER_FILE
                                 && delete.equalityFieldIds().stream().allMatch(id -> schema.findField(id) != null)));
@@ -146,25 +142,11 @@ public final class DeletedRows {
 
     @SuppressWarnings("CollectionUndefinedEquality") // CharSequenceMap compares the characters of its keys.
     private Optional<PositionDeleteIndex> findPositionIndex(DeleteFile delete, DataFile file) {
-        if (ContentFileUtil.isDV(delete)) {
-            return Optional.of(readDeletionVector(delete));
-        }
         return Optional.ofNullable(positionIndexes
                 .computeIfAbsent(
                         delete.location(),
                         unused -> readDeleteFile(delete, POSITION_SCHEMA, Deletes::toPositionIndexes))
                 .get(file.location()));
-    }
-
-    /** Iceberg verifies the length, the checksum and the number of positions. */
-    private PositionDeleteIndex readDeletionVector(DeleteFile vector) {
-        byte[] blob = storage.getRange(
-                vector.location(), vector.contentOffset(), Math.toIntExact(vector.contentSizeInBytes()));
-        try {
-            return PositionDeleteIndex.deserialize(blob, vector);
-        } catch (RuntimeException e) {
-            throw new DamagedFileException(vector.location(), e);
-        }
     }
 
     private KeySet readKeySet(List<DeleteFile> files, Schema keySchema) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.expressions.Literal;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,12 +41,6 @@ class SchemaEvolutionTest {
                 new Schema(createAddress(CITY), ID),
                 new Schema(ID.asRequired(), createAddress(CITY)),
                 new Schema(ID, createAddress(CITY), ZIP.asRequired()),
-                new Schema(
-                        ID,
-                        createAddress(CITY),
-                        Types.NestedField.from(ZIP)
-                                .withInitialDefault(Literal.of("00000"))
-                                .build()),
                 new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()), createAddress(CITY)),
                 new Schema(Types.NestedField.optional(1, "renamed", Types.IntegerType.get()), createAddress(CITY)));
     }

@@ -48,7 +48,7 @@ class TableDefinitionTest {
                 "value | int int | unexpected text",
                 "value | decimal(39,2) | P <= 38",
                 "value | decimal(2,3) | scale exceeds",
-                "value | list<timestamp_ns> | which is not supported",
+                "value | list<timestamp_ns> | needs format-version 3",
                 "value | struct<a: int, a: int> | Invalid columns",
                 "ID | int | Invalid columns"
             },
@@ -89,7 +89,7 @@ class TableDefinitionTest {
 
     @ParameterizedTest
     @CsvSource({
-        "format-version, 4",
+        "format-version, 3",
         "write.parquet.compression-codec, brotli",
         "write.parquet.page-size-bytes, 1MB",
         "write.parquet.compression-level, high",

@@ -18,8 +18,6 @@ final class ColumnConversion {
     private final ParquetColumn target;
     /** Null if the file lacks the field. */
     private final @Nullable ValueConversion values;
-    /** The value of each entry, if the file has the field's struct and lacks the field; otherwise empty. */
-    private final byte[] defaultValue;
     /** A source entry with a higher repetition level is in a list that does not contain the target. */
     private final int sharedRepetitionLevel;
     /** The target's definition level for each of the source's. */
@@ -51,15 +49,11 @@ final class ColumnConversion {
             repetitionLevel += target.path().get(depth).isRepetition(Type.Repetition.REPEATED) ? 1 : 0;
         }
         sharedRepetitionLevel = repetitionLevel;
-        defaultValue = sharedDepth == target.path().size() - 1
-                ? target.initialDefault().toByteArray()
-                : new byte[0];
-        if (defaultValue.length > 0) {
-            targetLevel = target.descriptor().getMaxDefinitionLevel();
-        } else if (!hasValues && isRequired(target, sharedDepth)) {
-            targetLevel = INVALID_LEVEL;
-        }
-        Arrays.fill(definitionLevels, sourceLevel, definitionLevels.length, targetLevel);
+        Arrays.fill(
+                definitionLevels,
+                sourceLevel,
+                definitionLevels.length,
+                !hasValues && isRequired(target, sharedDepth) ? INVALID_LEVEL : targetLevel);
     }
 
     static boolean isRequired(ParquetColumn column, int depth) {
@@ -100,10 +94,6 @@ final class ColumnConversion {
                 output.repetitionLevels.write(repetitionLevel);
             }
             output.definitionLevels.write(definitionLevel);
-            if (defaultValue.length > 0
-                    && definitionLevel == target.descriptor().getMaxDefinitionLevel()) {
-                output.values.write(defaultValue, 0, defaultValue.length);
-            }
         }
         if (values != null) {
             values.convertValues(input, output.values);

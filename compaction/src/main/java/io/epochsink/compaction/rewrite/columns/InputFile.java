@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class InputFile {
     private final StoredParquetFile file;
     private final ParquetFileReader reader;
-    private final ColumnRewriter.Input input;
+    private final BitSet deletedPositions;
     private final int[] firstPositions;
 
     /**
@@ -31,9 +31,9 @@ final class InputFile {
             long uncompressedBytes,
             BitSet deletedRows) {}
 
-    InputFile(StoredParquetFile file, ColumnRewriter.Input input) {
+    InputFile(StoredParquetFile file, BitSet deletedPositions) {
         this.file = file;
-        this.input = input;
+        this.deletedPositions = deletedPositions;
         reader = file.openReader(
                 options -> options.withCodecFactory(new PageDecompressors(DecodingMemory.createForHeap())));
         firstPositions = new int[getRowGroupCount() + 1];
@@ -57,14 +57,13 @@ final class InputFile {
 
     RowGroup readRowGroup(int index) {
         try {
-            RowGroup stored = new RowGroup(
+            return new RowGroup(
                     file.toString(),
                     getSchema(),
                     reader.getFileMetaData().getKeyValueMetaData().get("iceberg.schema"),
                     reader.readRowGroup(index),
                     reader.getRowGroups().get(index).getTotalByteSize(),
-                    input.deletedPositions().get(firstPositions[index], firstPositions[index + 1]));
-            return LineagePages.addInheritedColumns(stored, input.file(), firstPositions[index]);
+                    deletedPositions.get(firstPositions[index], firstPositions[index + 1]));
         } catch (IOException | ParquetRuntimeException e) {
             throw new DamagedFileException(file.toString(), e);
         }

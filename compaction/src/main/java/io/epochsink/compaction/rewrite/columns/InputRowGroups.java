@@ -59,7 +59,7 @@ final class InputRowGroups implements AutoCloseable {
             if (isClosed || !inputs.hasNext()) {
                 return Optional.empty();
             }
-            currentFile = new InputFile(files.takeNext(), inputs.next());
+            currentFile = new InputFile(files.takeNext(), inputs.next().deletedPositions());
             nextIndex = 0;
         }
         return Optional.of(currentFile.readRowGroup(nextIndex++));

@@ -52,7 +52,7 @@ public final class OutputFormat {
                 ? SortOrder.unsorted()
                 : order;
         fileSchema = ParquetSchemaUtil.convert(schema, "table");
-        columns = InitialDefaults.addDefaults(ParquetColumn.listColumns(fileSchema), schema);
+        columns = ParquetColumn.listColumns(fileSchema);
         leafColumns = new ParquetLayout(schema, tableProperties).getColumns();
         rowGroupBytes = Math.min(
                 MAX_ROW_GROUP_BYTES,

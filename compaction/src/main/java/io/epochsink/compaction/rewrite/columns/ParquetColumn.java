@@ -1,6 +1,5 @@
 package io.epochsink.compaction.rewrite.columns;
 
-import com.google.protobuf.ByteString;
 import io.epochsink.parquet.ColumnEntries;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,13 +12,8 @@ import org.apache.parquet.schema.Type;
  * A column of a Parquet schema.
  *
  * @param path the groups that contain the column, without the root, and then its primitive type
- * @param initialDefault the value of the rows of a file that lacks the field, as a {@link ColumnVector} holds it; empty for null
  */
-record ParquetColumn(List<Type> path, ColumnDescriptor descriptor, ByteString initialDefault) {
-    ParquetColumn(List<Type> path, ColumnDescriptor descriptor) {
-        this(path, descriptor, ByteString.EMPTY);
-    }
-
+record ParquetColumn(List<Type> path, ColumnDescriptor descriptor) {
     /** Returns the columns in the order of their chunks. */
     static List<ParquetColumn> listColumns(MessageType schema) {
         List<ParquetColumn> columns = new ArrayList<>();

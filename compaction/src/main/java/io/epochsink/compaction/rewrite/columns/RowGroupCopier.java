@@ -49,7 +49,7 @@ final class RowGroupCopier {
             return Optional.empty();
         }
         StoredParquetFile stored = new StoredParquetFile(storage, file);
-        InputFile input = new InputFile(stored, inputs.get(0));
+        InputFile input = new InputFile(stored, inputs.get(0).deletedPositions());
         return input.getSchema().equals(format.getFileSchema())
                 ? Optional.of(new RowGroupCopier(stored, input, format))
                 : Optional.empty();

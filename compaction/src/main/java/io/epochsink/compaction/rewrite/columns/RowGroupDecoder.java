@@ -24,10 +24,6 @@ final class RowGroupDecoder {
     /** The indexes of the columns whose outermost field the file lacks. */
     private final List<Integer> nullColumnIndexes = new ArrayList<>();
 
-    /** By index, one row of each top-level column that the file lacks and that has a default value. */
-    private final Map<Integer, ColumnVector> defaultRows = new LinkedHashMap<>();
-
-    private long defaultRowBytes;
     private BitSet deletedRows = new BitSet();
     private int rowCount;
     private int nextRow;
@@ -79,7 +75,7 @@ final class RowGroupDecoder {
             entry.getValue().decoder = new PageDecoder(column, rowGroup.getPageReader(column.descriptor()), memory);
             entry.getValue().endRow = 0;
         }
-        onDecodedBytes.accept(getMissingColumnBytes(rowCount));
+        onDecodedBytes.accept(getNullBytes(rowCount));
     }
 
     boolean hasRows() {
@@ -122,18 +118,6 @@ final class RowGroupDecoder {
                 return;
             }
         }
-        if (column.path().size() == 1 && !column.initialDefault().isEmpty()) {
-            ColumnVector row = new ColumnVector(column);
-            row.definitionLevels.write(column.descriptor().getMaxDefinitionLevel());
-            row.values.write(
-                    column.initialDefault().toByteArray(),
-                    0,
-                    column.initialDefault().size());
-            row.indexRows();
-            defaultRows.put(index, row);
-            defaultRowBytes += row.getSizeBytes();
-            return;
-        }
         if (ColumnConversion.isRequired(column, 0)) {
             throw ColumnConversion.createNullFailure(column);
         }
@@ -152,7 +136,7 @@ final class RowGroupDecoder {
     }
 
     private long getSizeBytes(int count) {
-        long sizeBytes = getMissingColumnBytes(count);
+        long sizeBytes = getNullBytes(count);
         for (Target target : targets) {
             int firstRow = nextRow - target.source().firstRow;
             sizeBytes += target.page().getSizeBytes(firstRow, firstRow + count);
@@ -160,8 +144,8 @@ final class RowGroupDecoder {
         return sizeBytes;
     }
 
-    private long getMissingColumnBytes(int count) {
-        return count * (nullColumnIndexes.size() * (Integer.BYTES + 1L) + defaultRowBytes);
+    private long getNullBytes(int count) {
+        return (long) count * nullColumnIndexes.size() * (Integer.BYTES + 1);
     }
 
     private void appendRange(int firstRow, int endRow, RowBatch batch) {
@@ -175,11 +159,6 @@ final class RowGroupDecoder {
         for (int columnIndex : nullColumnIndexes) {
             batch.columns().get(columnIndex).appendNulls(endRow - firstRow);
         }
-        defaultRows.forEach((columnIndex, defaultRow) -> {
-            for (int row = firstRow; row < endRow; row++) {
-                batch.columns().get(columnIndex).appendRange(defaultRow, 0, 1);
-            }
-        });
     }
 
     private void finishRowGroup() {

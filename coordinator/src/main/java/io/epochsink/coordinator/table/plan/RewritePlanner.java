@@ -69,7 +69,7 @@ final class RewritePlanner {
         for (LiveManifest live : Lists.reverse(head)) {
             String location = live.info().getLocation();
             TrackedManifest manifest = manifests.get(location);
-            if (manifest == null || !manifest.hasRowIdsOf(live.info())) {
+            if (manifest == null) {
                 manifest = new TrackedManifest(
                         live.info(),
                         live.level(),

@@ -50,11 +50,6 @@ final class TrackedManifest {
         retryNanos = nowNanos;
     }
 
-    /** An upgrade of the table's format assigns row ids to manifests that it has already. */
-    boolean hasRowIdsOf(ManifestInfo other) {
-        return info.hasFirstRowId() == other.hasFirstRowId() && info.getFirstRowId() == other.getFirstRowId();
-    }
-
     Duration getAge(long nowNanos) {
         return Duration.ofNanos(nowNanos - firstSeenNanos);
     }

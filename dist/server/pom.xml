@@ -45,18 +45,6 @@
       <version>${project.version}</version>
       <type>pom</type>
     </dependency>
-    <!-- The client of Iceberg's Glue catalog. -->
-    <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>glue</artifactId>
-      <scope>runtime</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>software.amazon.awssdk</groupId>
-          <artifactId>netty-nio-client</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
     <!-- Drivers for Iceberg's JDBC catalog. -->
     <dependency>
       <groupId>org.postgresql</groupId>

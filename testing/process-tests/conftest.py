@@ -32,10 +32,9 @@ def start_cluster():
 
     with contextlib.ExitStack() as clusters:
 
-        def start(starts_services=True, **options):
+        def start(**options):
             cluster = clusters.enter_context(contextlib.closing(Cluster()))
-            if starts_services:
-                cluster.start_services(**options)
+            cluster.start_services(**options)
             return cluster
 
         signal.signal(signal.SIGALRM, raise_timeout)

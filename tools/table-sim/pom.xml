@@ -54,6 +54,7 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
+      <scope>test</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>

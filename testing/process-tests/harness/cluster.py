@@ -27,8 +27,6 @@ class Cluster(ProcessGroup):
         super().__init__()
         self.nodes, self.properties_file = {}, self.directory / "catalog.properties"
         self.uses_names_as_key_ids = True
-        self.launcher, self.java_options, self.service = LAUNCHER, "", None
-        self.http_scheme, self.http_options = "http", {}
 
     def start_services(self, coordinator_count=1, commit_latency="20,100", has_link_proxy=False):
         """With `has_link_proxy`, every connection to a coordinator's client or Raft port passes through `links`."""
@@ -44,17 +42,12 @@ class Cluster(ProcessGroup):
         properties |= {"uri": f"jdbc:sqlite:{self.directory}/catalog.db", "warehouse": warehouse}
         self.properties_file.write_text("".join(f"{key}={value}\n" for key, value in properties.items()))
 
-    def use_service(self, service):
-        """Give later processes and reads a Service of harness.catalogs."""
-        self.service, self.launcher, self.links = service, service.launcher, None
-        self.properties_file.write_text("".join(f"{key}={value}\n" for key, value in service.properties.items()))
-
     def start_coordinators(self, count, *options):
         names = [f"c{index}" for index in range(count)]
         for name in names:
             self.define_node(name)
         for name in names:
-            self.start_coordinator(name, names, "--bootstrap", *options, launcher=self.launcher)
+            self.start_coordinator(name, names, "--bootstrap", *options)
         self.wait_for_ready_nodes()
 
     def define_node(self, name):
@@ -107,7 +100,7 @@ class Cluster(ProcessGroup):
             *([f"--catalog=s3.access-key-id={name}"] if self.uses_names_as_key_ids else []),
         ]
         # The link proxy identifies a client by its IPv4 socket.
-        java_options += f" {self.java_options} -Djava.net.preferIPv4Stack=true -Djava.io.tmpdir={self.directory}"
+        java_options += f" -Djava.net.preferIPv4Stack=true -Djava.io.tmpdir={self.directory}"
         self.start_process(name, command + options, {"EPOCHSINK_JAVA_OPTS": java_options})
         if self.links:
             self.links.add_client(name)
@@ -119,7 +112,7 @@ class Cluster(ProcessGroup):
         """Return the CompletedProcess of an epochsink command. Its `stdout` includes the standard error."""
         environment = {"EPOCHSINK_COORDINATORS": addresses or self.get_addresses(), "EPOCHSINK_JAVA_OPTS": "-Xmx1g"}
         result = subprocess.run(
-            [self.launcher, *map(str, arguments)],
+            [LAUNCHER, *map(str, arguments)],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
@@ -160,8 +153,7 @@ class Cluster(ProcessGroup):
     def fetch_page(self, node, path):
         """Return the response of the HTTP port of `node`, or None unless it has the status 200."""
         with contextlib.suppress(requests.RequestException):
-            url = f"{self.http_scheme}://{self.nodes[node]['http']}/{path}"
-            return requests.get(url, timeout=10, **self.http_options) or None
+            return requests.get(f"http://{self.nodes[node]['http']}/{path}", timeout=10) or None
         return None
 
     def get_api(self, path, node=None):
@@ -233,7 +225,7 @@ class Cluster(ProcessGroup):
         check_precondition(self.wait_for_progress(job, PRECONDITION_TIMEOUT_SECONDS), f"a further row of job {job}")
 
     def load_table(self, name="db.events"):
-        return (self.service or self.simulator.load_catalog()).load_table(name)
+        return self.simulator.load_catalog().load_table(name)
 
     def read_watermark(self, job="a", table="db.events"):
         return json.loads(self.load_table(table).properties.get(f"epochsink.watermark.{job}", "{}"))

@@ -13,7 +13,7 @@ CHECKER_ACCESS_KEY = "checker"
 
 
 class TableSimulator:
-    def __init__(self, processes, name, properties_file, commit_latency="20,100", options=()):
+    def __init__(self, processes, name, properties_file, commit_latency="20,100"):
         command = [
             LAUNCHER,
             "table-sim",
@@ -21,7 +21,6 @@ class TableSimulator:
             f"--listen={allocate_address()}",
             f"--properties-file={properties_file}",
             f"--commit-latency={commit_latency}",
-            *options,
         ]
         processes.start_process(name, command, {"EPOCHSINK_JAVA_OPTS": "-Xmx2g -XX:TieredStopAtLevel=1"})
         wait_for_precondition(properties_file.exists, "a running table-sim", 0.1)

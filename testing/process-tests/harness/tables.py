@@ -84,15 +84,3 @@ def pause_job(cluster, job="a"):
 def match_row_count(row_count):
     """Return the substring that selects the commit requests whose watermark has `row_count`."""
     return f'\\"row_count\\":{row_count},\\"dead_letter_count'
-
-
-def assert_records_saved_once(cluster, producer, dead_letter_count=0):
-    """Wait until the job of the stopped `producer` has saved its input, and compare db.events with that."""
-    sources = [f"{producer.job}-{index}" for index in range(producer.file_count)]
-    expected = [(source, sequence) for source in sources for sequence in range(producer.next_sequence)]
-    cluster.require_records(producer.job, len(expected) + dead_letter_count)
-    rows = cluster.load_table().scan().to_arrow().to_pylist()
-    assert sorted((row["source"], row["sequence"]) for row in rows) == expected
-    assert all(row["amount"] == row["sequence"] * 7 for row in rows)
-    if dead_letter_count:
-        require_rows(cluster, "db.events_dead_letters", dead_letter_count)

@@ -79,14 +79,6 @@ public interface ObjectStorage extends AutoCloseable {
         return listObjects(prefix, startAfter);
     }
 
-    /**
-     * Returns whether {@code location} belongs to Amazon S3 Tables, which removes unreferenced files itself. A listing of
-     * it is empty and a deletion does nothing, so it must hold no ledger.
-     */
-    static boolean isManagedByService(String location) {
-        return S3Location.isInTableBucket(location);
-    }
-
     static boolean isTemporaryFile(String location) {
         return location.endsWith(LocalUpload.TEMPORARY_SUFFIX);
     }

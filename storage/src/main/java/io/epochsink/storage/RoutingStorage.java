@@ -4,7 +4,6 @@ import io.epochsink.protocol.Locations;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.storage.credentials.CredentialCache;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -82,22 +81,17 @@ final class RoutingStorage implements ObjectStorage {
 
     @Override
     public Iterator<StoredObject> listObjects(String prefix, String startAfter) {
-        return ObjectStorage.isManagedByService(prefix)
-                ? Collections.emptyIterator()
-                : selectStorage(prefix).listObjects(prefix, startAfter);
+        return selectStorage(prefix).listObjects(prefix, startAfter);
     }
 
     @Override
     public Iterator<StoredObject> listObjectsAndUploads(String prefix, String startAfter) {
-        return ObjectStorage.isManagedByService(prefix)
-                ? Collections.emptyIterator()
-                : selectStorage(prefix).listObjectsAndUploads(prefix, startAfter);
+        return selectStorage(prefix).listObjectsAndUploads(prefix, startAfter);
     }
 
     @Override
     public void deleteObjects(Collection<String> locations) {
         locations.stream()
-                .filter(location -> !ObjectStorage.isManagedByService(location))
                 .filter(location ->
                         clients.selectSettings(settings.get(), location).allowsDeletion())
                 .collect(Collectors.groupingBy(this::selectStorage))

@@ -1,17 +1,9 @@
 package io.epochsink.storage;
 
-import java.util.regex.Pattern;
-
 /** A location split as Iceberg splits it: the key is literal text, with no percent-decoding. */
 record S3Location(String scheme, String bucket, String key) {
     private static final String SCHEME_SEPARATOR = "://";
     private static final String DIRECTORY_BUCKET_SUFFIX = "--x-s3";
-
-    private static final Pattern TABLE_BUCKET = Pattern.compile("s3[an]?://[^/]+--table-s3(/|$)");
-
-    static boolean isInTableBucket(String location) {
-        return TABLE_BUCKET.matcher(location).lookingAt();
-    }
 
     static boolean hasS3Scheme(String location) {
         return location.startsWith("s3://") || location.startsWith("s3a://") || location.startsWith("s3n://");

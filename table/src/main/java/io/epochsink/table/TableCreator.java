@@ -56,14 +56,16 @@ final class TableCreator {
         TableChecks.checkWritable(job.getTable(), table);
         TableChecks.checkJobColumns(definition, table);
         EventTimeColumn.resolveName(job, table);
-        ObjectStorage tableStorage =
-                storage.withProperties(loaded.storageConfig().getValidProperties(job.getTable()));
-        LedgerLocationCheck.checkLocation(catalog, tableStorage, table);
+        try {
+            TableLocations.readFrom(table);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidJobException(String.valueOf(e.getMessage()));
+        }
         CopiedWatermarks.checkWatermarks(
                 job.getTable(),
                 table,
                 () -> JobRecordStore.open(
-                                tableStorage,
+                                storage.withProperties(loaded.storageConfig().getValidProperties(job.getTable())),
                                 TableLocations.readFrom(table),
                                 definition.identifier().toString(),
                                 Runnable::run)

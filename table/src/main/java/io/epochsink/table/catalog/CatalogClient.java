@@ -7,7 +7,6 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.hash.Hashing;
-import com.google.common.util.concurrent.Striped;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.runtime.Secrets;
@@ -31,7 +30,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -45,8 +43,6 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
  * An Iceberg catalog, configured by its standard properties. It connects at the first call. Methods are thread-safe,
@@ -62,7 +58,6 @@ public final class CatalogClient implements AutoCloseable {
 
     private static final Set<Integer> EXPIRED_TOKEN_STATUSES = Set.of(401, 403, 419);
     private static final int FORBIDDEN = 403;
-    private static final int CREATION_LOCK_COUNT = 1 << 16;
     private static final int MAX_VERIFYING_LOAD_COUNT = 3;
     private static final Duration MIN_RECONNECT_INTERVAL = Duration.ofSeconds(2);
 
@@ -83,7 +78,6 @@ public final class CatalogClient implements AutoCloseable {
     private final Set<String> authorizedActions = ConcurrentHashMap.newKeySet();
     private final Map<TableIdentifier, StorageConfig> storageConfigs = new ConcurrentHashMap<>();
     private final CredentialCache credentials = new CredentialCache((table, unused) -> loadCredentials(table));
-    private final Striped<Lock> creationLocks = Striped.lazyWeakLock(CREATION_LOCK_COUNT);
     private volatile long connectedNanos;
     private volatile boolean closed;
 
@@ -221,7 +215,7 @@ public final class CatalogClient implements AutoCloseable {
                 }
                 for (int length = 1; length <= namespace.length(); length++) {
                     Namespace prefix = Namespace.of(Arrays.copyOf(namespace.levels(), length));
-                    runCreation(() -> runExclusively(prefix, () -> catalog.createNamespace(prefix)));
+                    runCreation(() -> catalog.createNamespace(prefix));
                 }
                 runTableCreation(catalog, table, request);
             }
@@ -395,37 +389,17 @@ public final class CatalogClient implements AutoCloseable {
     }
 
     private static int getHttpStatus(Throwable failure) {
-        if (failure instanceof CatalogException exception) {
-            return exception.getHttpStatus();
-        }
-        // Iceberg's Glue catalog passes on or wraps the AWS SDK's exception. Object storage has its own backoff.
-        return Throwables.getCausalChain(failure).stream()
-                        .anyMatch(cause -> cause instanceof AwsServiceException refusal
-                                && !(cause instanceof S3Exception)
-                                && refusal.isThrottlingException())
-                ? CatalogConnection.TOO_MANY_REQUESTS
-                : 0;
+        return failure instanceof CatalogException exception ? exception.getHttpStatus() : 0;
     }
 
     private void runTableCreation(CatalogConnection catalog, TableIdentifier table, CreateTableRequest request) {
         try {
-            runExclusively(table, () -> catalog.createTable(table.namespace(), request));
+            catalog.createTable(table.namespace(), request);
         } catch (CatalogException e) {
             if (e.getHttpStatus() != CatalogConnection.CONFLICT
                     || loadTable(table, null).isEmpty()) {
                 throw e;
             }
-        }
-    }
-
-    /** Unity Catalog 0.8 can accept two concurrent creations of one table, and then fails every load of it. */
-    private void runExclusively(Object name, Runnable creation) {
-        Lock lock = creationLocks.get(name);
-        lock.lock();
-        try {
-            creation.run();
-        } finally {
-            lock.unlock();
         }
     }
 

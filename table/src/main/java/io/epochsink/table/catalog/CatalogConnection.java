@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 interface CatalogConnection extends Closeable {
     int NOT_FOUND = 404;
     int CONFLICT = 409;
-    int TOO_MANY_REQUESTS = 429;
 
     /** Returns {@code previous} if the table has not changed since. */
     CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous);

@@ -2,7 +2,6 @@ package io.epochsink.table.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.epochsink.storage.HttpProxies;
@@ -42,10 +41,8 @@ import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.CreateNamespaceResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.ErrorResponseParser;
-import org.apache.iceberg.rest.responses.GetNamespaceResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.apache.iceberg.util.EnvironmentUtil;
-import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,8 +59,7 @@ final class RestConnection implements CatalogConnection {
     private static final String NESSIE_CATALOG_KEY = "nessie.is-nessie-catalog";
     private static final String NESSIE_COMMIT_PROPERTY = "nessie.commit.id";
 
-    private static final String LOCATION = "location";
-    private static final int BAD_REQUEST = 400;
+    private static final int TOO_MANY_REQUESTS = 429;
     private static final int UNAUTHORIZED = 401;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(40);
@@ -199,38 +195,7 @@ final class RestConnection implements CatalogConnection {
 
     @Override
     public void createTable(Namespace namespace, CreateTableRequest request) {
-        try {
-            writeClient.post(paths.tables(namespace), request, null, Map.of(), ERROR_HANDLER);
-        } catch (CatalogException e) {
-            if (e.getHttpStatus() != BAD_REQUEST
-                    || !Ascii.toLowerCase(String.valueOf(e.getMessage())).contains(LOCATION)) {
-                throw e;
-            }
-            writeClient.post(
-                    paths.tables(namespace), addLocation(namespace, request, e), null, Map.of(), ERROR_HANDLER);
-        }
-    }
-
-    /** Glue chooses no location for a new table, and refuses a request without one. */
-    private CreateTableRequest addLocation(Namespace namespace, CreateTableRequest request, CatalogException refusal) {
-        String parent = readClient
-                .get(paths.namespace(namespace), GetNamespaceResponse.class, Map.of(), ERROR_HANDLER)
-                .properties()
-                .get(LOCATION);
-        if (Strings.isNullOrEmpty(parent)) {
-            throw new CatalogException(
-                    "%s; set the property %s of namespace %s, or create the table with another client"
-                            .formatted(refusal.getMessage(), LOCATION, namespace),
-                    BAD_REQUEST);
-        }
-        return CreateTableRequest.builder()
-                .withName(request.name())
-                .withLocation(LocationUtil.stripTrailingSlash(parent) + "/" + request.name())
-                .withSchema(request.schema())
-                .withPartitionSpec(request.spec())
-                .withWriteOrder(request.writeOrder())
-                .setProperties(new HashMap<>(request.properties()))
-                .build();
+        writeClient.post(paths.tables(namespace), request, null, Map.of(), ERROR_HANDLER);
     }
 
     @Override

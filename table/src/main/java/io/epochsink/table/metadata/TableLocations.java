@@ -5,7 +5,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ReplayFiles;
 import io.epochsink.table.api.StoredFile;
@@ -63,11 +62,6 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
                     .orElseThrow(() -> new InvalidJobException(
                             "The table location %s has no parent directory for the ledger; set the table property %s"
                                     .formatted(location, LEDGER_PATH_PROPERTY)));
-        }
-        if (ObjectStorage.isManagedByService(ledgerRoot)) {
-            throw new InvalidJobException(
-                    "The ledger cannot be in %s, which S3 Tables cleans up; set the table property %s"
-                            .formatted(ledgerRoot, LEDGER_PATH_PROPERTY));
         }
         return new TableLocations(
                 table.uuid(),

@@ -145,7 +145,7 @@ public final class TableSim implements AutoCloseable {
     private Handler createRouter() {
         Simulation simulation = new Simulation(config.settings(), threads);
         Shards shards = new Shards(config.shardEndpoints(), config.shardIndex(), threads);
-        Handler storage = config.profile().wrapStorage(new S3Handler(store, shards, simulation));
+        Handler storage = new S3Handler(store, shards, simulation);
         Handler control = new ControlHandler(simulation, shards, store);
         CatalogHandler catalog =
                 config.shardIndex() == 0 ? new CatalogHandler(store, externalStore, shards, simulation) : null;
@@ -156,16 +156,10 @@ public final class TableSim implements AutoCloseable {
             }
             return catalog;
         };
-        Handler modeledCatalog = config.profile()
-                .wrapCatalog(
-                        request -> requiredCatalog.get().handle(request),
-                        config.externalStore(),
-                        config.credentialLifetime(),
-                        threads.getCatalogWorkers());
         return request -> {
             String path = request.getRawPath();
             if (!path.startsWith("/_control/")) {
-                return (path.startsWith("/v1/") ? modeledCatalog : storage).handle(request);
+                return (path.startsWith("/v1/") ? requiredCatalog.get() : storage).handle(request);
             }
             return switch (path) {
                 case "/_control/properties" -> completedFuture(Response.ofJson(getCatalogProperties()));

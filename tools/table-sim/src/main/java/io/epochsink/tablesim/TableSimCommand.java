@@ -4,14 +4,12 @@ import io.epochsink.tablesim.api.Latency;
 import io.epochsink.tablesim.api.Settings;
 import io.epochsink.tablesim.api.SizeLatency;
 import io.epochsink.tablesim.api.StoreMode;
-import io.epochsink.tablesim.profile.ServiceProfile;
 import java.io.IOException;
 import java.io.Writer;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -136,18 +134,6 @@ public final class TableSimCommand implements Callable<Integer> {
                     "s3.endpoint, s3.access-key-id and s3.secret-access-key of a store that gets the metadata files too.")
     private Map<String, String> externalStore = new TreeMap<>();
 
-    @Option(
-            names = "--profile",
-            paramLabel = "reference|glue|s3-tables|polaris|lakekeeper",
-            description = "The catalog service to model. The last two require an external store that has STS.")
-    private String profile = "reference";
-
-    @Option(
-            names = "--credential-lifetime-seconds",
-            paramLabel = "SECONDS",
-            description = "How long the keys last that the profile vends.")
-    private int credentialLifetimeSeconds = 3600;
-
     public static void main(String[] arguments) {
         System.exit(new CommandLine(new TableSimCommand()).execute(arguments));
     }
@@ -189,9 +175,7 @@ public final class TableSimCommand implements Callable<Integer> {
                     shardAddresses.stream().map(TableSimCommand::parseAddress).toList(),
                     shardIndex,
                     fsync,
-                    externalStore,
-                    ServiceProfile.parseName(profile),
-                    Duration.ofSeconds(credentialLifetimeSeconds));
+                    externalStore);
         } catch (IllegalArgumentException e) {
             throw new CommandLine.ParameterException(spec.commandLine(), e.getMessage(), e);
         }

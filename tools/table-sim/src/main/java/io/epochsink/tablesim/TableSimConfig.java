@@ -1,10 +1,8 @@
 package io.epochsink.tablesim;
 
 import io.epochsink.tablesim.api.Settings;
-import io.epochsink.tablesim.profile.ServiceProfile;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
@@ -16,7 +14,6 @@ import java.util.Map;
  * @param shardIndex the index of this process in {@code shardEndpoints}; shard 0 hosts the catalog
  * @param fsync whether a change is synced to disk before it is acknowledged
  * @param externalStore the properties of an S3 service that gets the metadata files too; empty for none
- * @param credentialLifetime of the keys that {@code profile} vends
  */
 public record TableSimConfig(
         Path dataDirectory,
@@ -26,9 +23,7 @@ public record TableSimConfig(
         List<URI> shardEndpoints,
         int shardIndex,
         boolean fsync,
-        Map<String, String> externalStore,
-        ServiceProfile profile,
-        Duration credentialLifetime) {
+        Map<String, String> externalStore) {
     public TableSimConfig {
         shardEndpoints = List.copyOf(shardEndpoints);
         if (shardIndex < 0 || shardIndex >= Math.max(1, shardEndpoints.size())) {
@@ -39,31 +34,12 @@ public record TableSimConfig(
 
     /** Returns the configuration of a single process on a free loopback port, with no latency. */
     public static TableSimConfig of(Path dataDirectory) {
-        return new TableSimConfig(
-                dataDirectory,
-                "127.0.0.1",
-                0,
-                Settings.IMMEDIATE,
-                List.of(),
-                0,
-                false,
-                Map.of(),
-                ServiceProfile.REFERENCE,
-                Duration.ofHours(1));
+        return new TableSimConfig(dataDirectory, "127.0.0.1", 0, Settings.IMMEDIATE, List.of(), 0, false, Map.of());
     }
 
     /** Makes this process shard {@code index}, listening on the port of its endpoint. */
     public TableSimConfig withShard(List<URI> endpoints, int index) {
         return new TableSimConfig(
-                dataDirectory,
-                host,
-                endpoints.get(index).getPort(),
-                settings,
-                endpoints,
-                index,
-                fsync,
-                externalStore,
-                profile,
-                credentialLifetime);
+                dataDirectory, host, endpoints.get(index).getPort(), settings, endpoints, index, fsync, externalStore);
     }
 }

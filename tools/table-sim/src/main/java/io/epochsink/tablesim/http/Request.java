@@ -61,15 +61,6 @@ public final class Request {
         return headers.contains(FORWARDED_HEADER);
     }
 
-    public Request withBody(byte[] otherBody) {
-        return new Request(method, getUri(), headers, otherBody);
-    }
-
-    /** Replaces {@code prefix}, with which the raw path must start, by {@code replacement}. */
-    public Request withPathPrefix(String prefix, String replacement) {
-        return new Request(method, replacement + getUri().substring(prefix.length()), headers, body);
-    }
-
     String getUri() {
         return uri.uri();
     }

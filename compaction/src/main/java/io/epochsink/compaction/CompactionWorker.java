@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,30 +34,20 @@ final class CompactionWorker implements AutoCloseable {
 
     private final Set<String> seedAddresses;
     private final TransportSecurity security;
-    private final Consumer<String> onNewNode;
     private final HeldTasks tasks;
     private final Map<String, Thread> pollersByAddress = new HashMap<>();
     private boolean isClosed;
 
-    private CompactionWorker(
-            List<String> seedAddresses,
-            TransportSecurity security,
-            RewriteExecutor executor,
-            Consumer<String> onNewNode) {
+    private CompactionWorker(List<String> seedAddresses, TransportSecurity security, RewriteExecutor executor) {
         this.seedAddresses = Set.copyOf(seedAddresses);
         this.security = security;
-        this.onNewNode = onNewNode;
         tasks = new HeldTasks(ProcessHandle.current().pid() + "-" + UUID.randomUUID(), executor, System::nanoTime);
     }
 
     /** Throws {@link IllegalArgumentException} if {@code security} does not allow one of the addresses. */
-    static CompactionWorker start(
-            List<String> seedAddresses,
-            TransportSecurity security,
-            RewriteExecutor executor,
-            Consumer<String> onNewNode) {
+    static CompactionWorker start(List<String> seedAddresses, TransportSecurity security, RewriteExecutor executor) {
         seedAddresses.forEach(security::checkAddress);
-        CompactionWorker worker = new CompactionWorker(seedAddresses, security, executor, onNewNode);
+        CompactionWorker worker = new CompactionWorker(seedAddresses, security, executor);
         worker.startPollers(seedAddresses);
         return worker;
     }
@@ -72,7 +61,6 @@ final class CompactionWorker implements AutoCloseable {
     private synchronized void startPollers(Collection<String> addresses) {
         for (String address : addresses) {
             if (!isClosed && !pollersByAddress.containsKey(address)) {
-                onNewNode.accept(address);
                 Thread poller = new Thread(() -> runPoller(address), "compactor-poll-" + address);
                 poller.setDaemon(true);
                 pollersByAddress.put(address, poller);

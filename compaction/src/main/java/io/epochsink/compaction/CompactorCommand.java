@@ -3,11 +3,8 @@ package io.epochsink.compaction;
 import io.epochsink.compaction.rewrite.LocalRewriteExecutor;
 import io.epochsink.protocol.security.AddressConverter;
 import io.epochsink.protocol.security.SecurityOptions;
-import io.epochsink.protocol.security.TransportSecurity;
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.credentials.CoordinatorCredentialSource;
-import io.epochsink.storage.credentials.CredentialCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -58,12 +55,9 @@ public final class CompactorCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--threads must be from 1 to " + MAX_THREADS + ", but is " + threadCount);
         }
-        TransportSecurity transportSecurity = security.load();
-        CoordinatorCredentialSource credentials = new CoordinatorCredentialSource(transportSecurity);
-        try (ObjectStorage storage = ObjectStorage.create(catalog.loadProperties(), new CredentialCache(credentials));
+        try (ObjectStorage storage = ObjectStorage.create(catalog.loadProperties());
                 LocalRewriteExecutor executor = new LocalRewriteExecutor(storage, threadCount);
-                CompactionWorker worker =
-                        CompactionWorker.start(coordinators, transportSecurity, executor, credentials::addAddress)) {
+                CompactionWorker worker = CompactionWorker.start(coordinators, security.load(), executor)) {
             Thread.currentThread().join();
         }
         return ExitCode.OK;

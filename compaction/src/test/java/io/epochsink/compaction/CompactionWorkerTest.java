@@ -54,8 +54,7 @@ class CompactionWorkerTest {
         ManualExecutor workerExecutor = new ManualExecutor(5);
         try (Node seed = new Node();
                 Node discovered = new Node();
-                CompactionWorker worker =
-                        CompactionWorker.start(List.of(seed.address), SECURITY, workerExecutor, address -> {})) {
+                CompactionWorker worker = CompactionWorker.start(List.of(seed.address), SECURITY, workerExecutor)) {
             while (discovered.executor.getCapacity() != 5) {
                 Thread.sleep(10);
             }

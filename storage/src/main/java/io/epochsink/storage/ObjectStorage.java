@@ -1,8 +1,6 @@
 package io.epochsink.storage;
 
 import io.epochsink.protocol.v1.StorageProperty;
-import io.epochsink.storage.credentials.CredentialCache;
-import io.epochsink.storage.credentials.CredentialSource;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -21,12 +19,7 @@ public interface ObjectStorage extends AutoCloseable {
      * @throws IllegalArgumentException if a property is invalid or not supported
      */
     static ObjectStorage create(Map<String, String> properties) {
-        return create(properties, new CredentialCache(CredentialSource.NONE));
-    }
-
-    /** Like {@link #create(Map)}. A view takes its keys from {@code credentials} if its table's settings say that the catalog vends them. */
-    static ObjectStorage create(Map<String, String> properties, CredentialCache credentials) {
-        return new RoutingStorage(properties, credentials);
+        return new RoutingStorage(properties);
     }
 
     /**

@@ -2,7 +2,6 @@ package io.epochsink.storage;
 
 import io.epochsink.protocol.Locations;
 import io.epochsink.protocol.v1.StorageProperty;
-import io.epochsink.storage.credentials.CredentialCache;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
@@ -18,9 +17,9 @@ final class RoutingStorage implements ObjectStorage {
     private final Supplier<S3Clients.Settings> settings;
     private final boolean ownsClients;
 
-    RoutingStorage(Map<String, String> localProperties, CredentialCache credentials) {
+    RoutingStorage(Map<String, String> localProperties) {
         localStorage = new LocalStorage();
-        clients = new S3Clients(localProperties, credentials);
+        clients = new S3Clients(localProperties);
         S3Clients.Settings localSettings = clients.resolveSettings(List.of());
         settings = () -> localSettings;
         ownsClients = true;
@@ -107,7 +106,7 @@ final class RoutingStorage implements ObjectStorage {
 
     private ObjectStorage selectStorage(String location) {
         if (S3Location.hasS3Scheme(location)) {
-            return clients.getClient(settings.get(), location);
+            return clients.getClient(clients.selectSettings(settings.get(), location));
         }
         if (Locations.isOnFileSystem(location)) {
             return localStorage;

@@ -6,7 +6,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -25,11 +24,10 @@ final class S3Gateways {
 
     private final List<Gateway> gateways;
 
-    S3Gateways(S3Settings settings, SdkClients clients, UnaryOperator<S3Client> decorator) {
+    S3Gateways(S3Settings settings, SdkClients clients) {
         List<URI> endpoints = settings.objectEndpoints();
         // The SDK would send each retry to the same endpoint, so with several endpoints this class retries.
-        S3Client client =
-                decorator.apply(endpoints.size() > 1 ? clients.getSingleAttemptClient() : clients.getRetryingClient());
+        S3Client client = endpoints.size() > 1 ? clients.getSingleAttemptClient() : clients.getRetryingClient();
         gateways = endpoints.isEmpty()
                 ? List.of(new Gateway(client, null, null))
                 : endpoints.stream()

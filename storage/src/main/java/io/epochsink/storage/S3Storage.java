@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.jspecify.annotations.Nullable;
@@ -50,24 +49,15 @@ final class S3Storage implements ObjectStorage {
     private volatile boolean requiresMd5;
 
     S3Storage(S3Settings settings) {
-        this(settings, new SdkClients(settings), UnaryOperator.identity());
-    }
-
-    private S3Storage(S3Settings settings, SdkClients clients, UnaryOperator<S3Client> decorator) {
         this.settings = settings;
-        this.clients = clients;
+        clients = new SdkClients(settings);
         try {
-            client = decorator.apply(callService("create a client for", "S3", clients::getRetryingClient));
-            gateways = new S3Gateways(settings, clients, decorator);
+            client = callService("create a client for", "S3", clients::getRetryingClient);
+            gateways = new S3Gateways(settings, clients);
         } catch (RuntimeException e) {
             clients.close();
             throw e;
         }
-    }
-
-    /** Returns a view that shares this storage's connections, and must not be closed. */
-    S3Storage withClientDecorator(UnaryOperator<S3Client> decorator) {
-        return new S3Storage(settings, clients, decorator);
     }
 
     /** A HEAD loads the SDK's request pipeline, resolves credentials and opens a connection, whatever its status. */

@@ -37,10 +37,6 @@ final class SdkCredentials implements AutoCloseable {
                     .asyncCredentialUpdateEnabled(true)
                     .build());
         }
-        return createStaticProvider(keys);
-    }
-
-    static AwsCredentialsProvider createStaticProvider(AccessKeys keys) {
         return StaticCredentialsProvider.create(
                 keys.sessionToken() == null
                         ? AwsBasicCredentials.create(keys.accessKeyId(), keys.secretAccessKey())

@@ -2,13 +2,11 @@ package io.epochsink.storage;
 
 import com.google.common.base.CharMatcher;
 import io.epochsink.protocol.v1.StorageProperty;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The storage settings that a REST catalog sends. As in Iceberg's client, the precedence increases from the catalog's
@@ -19,9 +17,7 @@ public final class StorageProperties {
     private static final String REGION = "s3.region";
     private static final String CLIENT_REGION = "client.region";
 
-    private static final String CREDENTIALS_TABLE = "epochsink.credentials-table";
-
-    /** An allowlist, so that no credential enters the replicated log. */
+    /** An allowlist, so that no credential is passed on. Each process authenticates with its own. */
     private static final Set<String> APPLIED_NAMES = Set.of(
             ENDPOINT,
             REGION,
@@ -47,24 +43,6 @@ public final class StorageProperties {
         addProperties(overrides, false, selected);
         addProperties(tableConfig, false, selected);
         return List.copyOf(selected.values());
-    }
-
-    /** Returns {@code properties} with the setting that applies the credentials that the catalog vends for {@code table}. */
-    public static List<StorageProperty> addCredentialTable(List<StorageProperty> properties, String table) {
-        StorageProperty setting = StorageProperty.newBuilder()
-                .setName(CREDENTIALS_TABLE)
-                .setValue(table)
-                .build();
-        return Stream.concat(properties.stream(), Stream.of(setting))
-                .sorted(Comparator.comparing(StorageProperty::getName))
-                .toList();
-    }
-
-    static List<String> listCredentialTables(List<StorageProperty> properties) {
-        return properties.stream()
-                .filter(property -> property.getName().equals(CREDENTIALS_TABLE))
-                .map(StorageProperty::getValue)
-                .toList();
     }
 
     /** Returns the properties with which a process that has {@code localProperties} accesses the table. */

@@ -3,8 +3,6 @@ package io.epochsink.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.epochsink.storage.credentials.CredentialCache;
-import io.epochsink.storage.credentials.CredentialSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +77,7 @@ class StateLocationTest {
     }
 
     private S3Settings selectSettings(String location) {
-        try (S3Clients clients = new S3Clients(properties, new CredentialCache(CredentialSource.NONE))) {
+        try (S3Clients clients = new S3Clients(properties)) {
             return clients.selectSettings(clients.resolveSettings(List.of()), location);
         }
     }

@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.credentials.CredentialCache;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
@@ -81,8 +80,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
             Function<ObjectStorage, RewriteExecutor> createExecutor,
             Function<ObjectStorage, PageVerifier> createVerifier) {
         catalog = new CatalogClient(catalogProperties);
-        storage = ObjectStorage.create(catalogProperties, catalog.getCredentials());
-        rewriteStorage = ObjectStorage.create(catalogProperties, catalog.getCredentials());
+        storage = ObjectStorage.create(catalogProperties);
+        rewriteStorage = ObjectStorage.create(catalogProperties);
         resources = new SharedResources(
                 storage, new MetadataUploader(storage), calls, createExecutor.apply(rewriteStorage));
         pageVerifier = createVerifier.apply(storage);
@@ -188,10 +187,6 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         } catch (RuntimeException e) {
             LOG.debug("Cannot delete the probe {}", location, e);
         }
-    }
-
-    public CredentialCache getCredentials() {
-        return catalog.getCredentials();
     }
 
     public String getCatalogId() {

@@ -3,12 +3,10 @@ package io.epochsink.writer;
 import io.epochsink.parquet.ZstdLibrary;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.runtime.ThreadEventLoop;
-import io.epochsink.storage.credentials.CoordinatorCredentialSource;
 import io.epochsink.writer.log.FileLogDisk;
 import io.epochsink.writer.log.LogSpiller;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import io.epochsink.writer.session.SessionContext;
-import io.epochsink.writer.session.Transport;
 import io.epochsink.writer.staging.ParquetEpochStager;
 import io.epochsink.writer.transport.GrpcTransport;
 import java.io.IOException;
@@ -31,10 +29,9 @@ final class ProcessResources {
         config.coordinators().forEach(config.security()::checkAddress);
         ZstdLibrary.preloadLibrary();
         DataDirectory directory = DataDirectory.lock(config.dataDirectory());
-        CoordinatorCredentialSource credentials = new CoordinatorCredentialSource(config.security());
         ParquetEpochStager stager;
         try {
-            stager = ParquetEpochStager.create(config.storageProperties(), credentials, decoders);
+            stager = ParquetEpochStager.create(config.storageProperties(), decoders);
         } catch (RuntimeException error) {
             directory.close();
             throw error;
@@ -42,10 +39,6 @@ final class ProcessResources {
 
         ThreadEventLoop loop = new ThreadEventLoop("epochsink-session");
         GrpcTransport transport = new GrpcTransport(loop, config.security());
-        Transport recordingTransport = (address, listener) -> {
-            credentials.addAddress(address);
-            return transport.openStream(address, listener);
-        };
         // At least two, so that one writer's recovery or large epoch does not delay all others.
         int logThreadCount =
                 Math.max(2, Math.min(MAX_LOG_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
@@ -56,7 +49,7 @@ final class ProcessResources {
         return new WriterEnvironment(
                 new SessionContext(
                         loop,
-                        recordingTransport,
+                        transport,
                         stager,
                         logExecutor,
                         diskLogExecutor,

@@ -4,7 +4,6 @@ import io.epochsink.compaction.v1.CompactionGrpc;
 import io.epochsink.protocol.security.Peer;
 import io.epochsink.protocol.security.Role;
 import io.epochsink.protocol.v1.AdminGrpc;
-import io.epochsink.protocol.v1.CredentialsGrpc;
 import io.epochsink.protocol.v1.SessionGrpc;
 import io.grpc.Grpc;
 import io.grpc.Metadata;
@@ -28,8 +27,6 @@ final class Authorizer implements ServerInterceptor {
     private static final Map<String, Set<Role>> ROLES_BY_METHOD = Map.of(
             SessionGrpc.getConnectMethod().getFullMethodName(),
             Set.of(Role.WRITER),
-            CredentialsGrpc.getGetCredentialsMethod().getFullMethodName(),
-            EnumSet.of(Role.WRITER, Role.COMPACTOR),
             CompactionGrpc.getPollMethod().getFullMethodName(),
             Set.of(Role.COMPACTOR),
             AdminGrpc.getGetTableMethod().getFullMethodName(),

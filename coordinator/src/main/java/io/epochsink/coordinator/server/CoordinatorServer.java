@@ -115,7 +115,6 @@ final class CoordinatorServer implements AutoCloseable {
                 List.of(
                         sessions.bindService(),
                         ServerInterceptors.intercept(admin, commands),
-                        new CredentialService(warehouse.getCredentials(), member::getState, rejections).bindService(),
                         compaction.bindService(this::getLiveAddresses)));
         resources.register(port::close);
 

@@ -96,10 +96,10 @@ public final class ReplayCommand implements Callable<Integer> {
         Map<String, String> catalogProperties = catalogOptions.loadProperties();
         try (AdminClient admin = connection.openForChange();
                 CatalogClient catalog = new CatalogClient(catalogProperties);
-                ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties, catalog.getCredentials())) {
+                ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties)) {
             JobSpec spec = admin.getJob(job).getSpec();
-            ObjectStorage storage = sharedStorage.withProperties(() ->
-                    catalog.getStoragePropertiesWithDeadLetters(TableDefinition.parseIdentifier(spec.getTable())));
+            ObjectStorage storage = sharedStorage.withProperties(
+                    () -> catalog.getStorageProperties(TableDefinition.parseIdentifier(spec.getTable())));
             // First, because it follows the main table and so must not be the newer of the two.
             LoadedTable deadLetters =
                     loadDeadLetterTable(catalog, sharedStorage, DeadLetterTable.getTableName(spec.getTable()));

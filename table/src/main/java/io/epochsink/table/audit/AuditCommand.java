@@ -69,9 +69,8 @@ public final class AuditCommand implements Callable<Integer> {
         Map<String, String> properties = catalogOptions.loadProperties();
         PrintWriter output = spec.commandLine().getOut();
         try (CatalogClient catalog = new CatalogClient(properties);
-                ObjectStorage storage = ObjectStorage.create(properties, catalog.getCredentials())) {
-            TableAuditor auditor =
-                    new TableAuditor(catalog, applyVendedCredentials(catalog, storage, table), output::println);
+                ObjectStorage storage = ObjectStorage.create(properties)) {
+            TableAuditor auditor = new TableAuditor(catalog, storage, output::println);
             auditor.setProgressListener(spec.commandLine().getErr()::println);
             Optional<String> discrepancy = auditor.auditTable(table, options);
             output.println(discrepancy
@@ -84,12 +83,5 @@ public final class AuditCommand implements Callable<Integer> {
             output.flush();
             return discrepancy.isEmpty() ? 0 : 1;
         }
-    }
-
-    private static ObjectStorage applyVendedCredentials(CatalogClient catalog, ObjectStorage storage, String table) {
-        return catalog.usesVendedCredentials()
-                ? storage.withProperties(
-                        catalog.getStoragePropertiesWithDeadLetters(TableDefinition.parseIdentifier(table)))
-                : storage;
     }
 }

@@ -10,11 +10,7 @@ import com.google.common.hash.Hashing;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.runtime.Secrets;
-import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.StateLocation;
-import io.epochsink.storage.StorageProperties;
-import io.epochsink.storage.credentials.CredentialCache;
-import io.epochsink.storage.credentials.TableCredentials;
 import io.epochsink.table.api.UnreadableMetadataException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -67,8 +63,6 @@ public final class CatalogClient implements AutoCloseable {
     /** Longer than the timeout of any call that is in flight on a replaced connection. */
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(90);
 
-    private static final Duration MISSING_TABLE_RECHECK_INTERVAL = Duration.ofSeconds(2);
-
     private final Supplier<String> id = Suppliers.memoize(this::computeId)::get;
 
     private final Map<String, String> properties;
@@ -77,7 +71,6 @@ public final class CatalogClient implements AutoCloseable {
     private final AtomicReference<@Nullable CatalogConnection> connection = new AtomicReference<>();
     private final Set<String> authorizedActions = ConcurrentHashMap.newKeySet();
     private final Map<TableIdentifier, StorageConfig> storageConfigs = new ConcurrentHashMap<>();
-    private final CredentialCache credentials = new CredentialCache((table, unused) -> loadCredentials(table));
     private volatile long connectedNanos;
     private volatile boolean closed;
 
@@ -165,39 +158,6 @@ public final class CatalogClient implements AutoCloseable {
             loadTable(table, null);
         }
         return storageConfigs.getOrDefault(table, StorageConfig.EMPTY).getValidProperties(table.toString());
-    }
-
-    /** Like {@link #getStorageProperties}, for a storage that also reads the files of the table's dead-letter table. */
-    public List<StorageProperty> getStoragePropertiesWithDeadLetters(TableIdentifier table) {
-        return usesVendedCredentials()
-                ? StorageProperties.addCredentialTable(
-                        getStorageProperties(table), DeadLetterTable.getTableName(table.toString()))
-                : getStorageProperties(table);
-    }
-
-    /** Returns whether the properties ask the catalog to vend storage credentials. */
-    public boolean usesVendedCredentials() {
-        return isRestCatalog() && RestConnection.requestsVendedCredentials(properties);
-    }
-
-    /** Returns the storage credentials that the catalog vends, by table. */
-    public CredentialCache getCredentials() {
-        return credentials;
-    }
-
-    private TableCredentials loadCredentials(String table) {
-        TableCredentials none = new TableCredentials(List.of(), MISSING_TABLE_RECHECK_INTERVAL);
-        // Another node may have other properties. An empty result would make its writers use their own credentials.
-        checkState(usesVendedCredentials(), "the catalog properties of this node do not ask for vended credentials");
-        CatalogConnection catalog = getConnection();
-        try {
-            return catalog.loadCredentials(TableIdentifier.parse(table)).orElse(none);
-        } catch (RuntimeException e) {
-            if (getHttpStatus(e) == CatalogConnection.NOT_FOUND) {
-                return none;
-            }
-            throw handleFailure(catalog, "load table " + table + " from", e);
-        }
     }
 
     /** Creates a table and its namespace. It is not an error if either exists. */

@@ -1,8 +1,6 @@
 package io.epochsink.table.catalog;
 
-import io.epochsink.storage.credentials.TableCredentials;
 import java.io.Closeable;
-import java.util.Optional;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -17,11 +15,6 @@ interface CatalogConnection extends Closeable {
 
     /** Returns {@code previous} if the table has not changed since. */
     CatalogTable loadTable(TableIdentifier table, @Nullable CatalogTable previous);
-
-    /** Returns nothing if this kind of catalog vends no storage credentials. */
-    default Optional<TableCredentials> loadCredentials(TableIdentifier table) {
-        return Optional.empty();
-    }
 
     void createNamespace(Namespace namespace);
 

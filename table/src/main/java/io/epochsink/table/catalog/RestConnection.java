@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import io.epochsink.storage.HttpProxies;
-import io.epochsink.storage.credentials.TableCredentials;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -15,7 +14,6 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestConnection implements CatalogConnection {
     private static final String SOCKET_TIMEOUT = "rest.client.socket-timeout-ms";
-    private static final String DELEGATION_HEADER = "header.X-Iceberg-Access-Delegation";
     private static final String PROXY_PREFIX = "rest.client.proxy.";
     /** Vended credentials differ in every response, and have no effect on catalog requests. */
     private static final Pattern STORAGE_PROPERTY = Pattern.compile("(s3|gcs|adls)\\..*|expiration-time");
@@ -102,7 +99,6 @@ final class RestConnection implements CatalogConnection {
 
     private final CloseableGroup resources;
     private final ConfigResponse catalogConfig;
-    private final boolean usesVendedCredentials;
     private final RESTClient readClient;
     private final RESTClient writeClient;
     private final ResourcePaths paths;
@@ -117,7 +113,6 @@ final class RestConnection implements CatalogConnection {
 
     private RestConnection(Map<String, String> localProperties, CloseableGroup resources) throws IOException {
         this.resources = resources;
-        usesVendedCredentials = requestsVendedCredentials(localProperties);
         authManager = AuthManagers.loadAuthManager("epochsink", localProperties);
         resources.addCloseable(authManager);
         catalogConfig = fetchConfig(authManager, localProperties);
@@ -164,26 +159,10 @@ final class RestConnection implements CatalogConnection {
             return requireNonNull(previous, "The catalog returned no table metadata");
         }
         updateTableSession(table, response.config());
-        StorageConfig storageConfig = StorageConfig.parseResponses(catalogConfig, response.config());
         return new CatalogTable(
                 response.tableMetadata(),
                 headers.get("ETag"),
-                usesVendedCredentials ? storageConfig.withCredentialTable(table.toString()) : storageConfig);
-    }
-
-    /** Every catalog that vends credentials sends them with a table, whereas the endpoint {@code /credentials} is optional. */
-    @Override
-    public Optional<TableCredentials> loadCredentials(TableIdentifier table) {
-        LoadTableResponse response = readClient.get(
-                paths.table(table), Map.of("snapshots", "refs"), LoadTableResponse.class, Map.of(), ERROR_HANDLER);
-        return Optional.of(CredentialParser.parseCredentials(response, System.currentTimeMillis() + clockOffsetMillis));
-    }
-
-    /** Returns whether {@code properties} ask the catalog for storage credentials, as they do for Iceberg's own client. */
-    static boolean requestsVendedCredentials(Map<String, String> properties) {
-        return properties.entrySet().stream()
-                .anyMatch(property -> property.getKey().equalsIgnoreCase(DELEGATION_HEADER)
-                        && property.getValue().contains("vended-credentials"));
+                StorageConfig.parseResponses(catalogConfig, response.config()));
     }
 
     @Override

@@ -33,10 +33,6 @@ public record StorageConfig(
         }
     }
 
-    StorageConfig withCredentialTable(String table) {
-        return new StorageConfig(StorageProperties.addCredentialTable(properties, table), validationError);
-    }
-
     /** Throws {@link InvalidJobException} if the settings cannot be obeyed. */
     public List<StorageProperty> getValidProperties(String table) {
         if (validationError != null) {

@@ -6,8 +6,6 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.HedgedUploader;
 import io.epochsink.storage.ObjectStorage;
-import io.epochsink.storage.credentials.CredentialCache;
-import io.epochsink.storage.credentials.CredentialSource;
 import io.epochsink.writer.record.RecordDecoderFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -58,16 +56,8 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
     }
 
     public static ParquetEpochStager create(Map<String, String> catalogProperties, RecordDecoderFactory decoders) {
-        return create(catalogProperties, CredentialSource.NONE, decoders);
-    }
-
-    public static ParquetEpochStager create(
-            Map<String, String> catalogProperties, CredentialSource credentials, RecordDecoderFactory decoders) {
         return new ParquetEpochStager(
-                ObjectStorage.create(catalogProperties, new CredentialCache(credentials)),
-                true,
-                MemoryBudget.ofProcess(),
-                decoders);
+                ObjectStorage.create(catalogProperties), true, MemoryBudget.ofProcess(), decoders);
     }
 
     /** Returns a stager that leaves {@code storage} open when it is closed. */

@@ -16,17 +16,6 @@
     <package.directory>${archive.directory}/epochsink</package.directory>
   </properties>
 
-  <!-- The class paths share one directory of jars, so each must resolve the same version. CEL needs this one. -->
-  <dependencyManagement>
-    <dependencies>
-      <dependency>
-        <groupId>com.google.guava</groupId>
-        <artifactId>guava</artifactId>
-        <version>33.7.2-jre</version>
-      </dependency>
-    </dependencies>
-  </dependencyManagement>
-
   <build>
     <pluginManagement>
       <plugins>

@@ -49,7 +49,8 @@ final class DeadLetterClassifier {
     private final boolean isComplete;
 
     private final SupersededEpochs supersededEpochs;
-    private final Supplier<Map<Long, EntryReference>> committedEpochs = Suppliers.memoize(this::readCommittedEpochs);
+    private final Supplier<Map<Long, EntryReference>> committedEpochs =
+            Suppliers.memoize(this::readCommittedEpochs)::get;
     private final Supplier<Long> ledgerFloor;
     private final Map<Long, Optional<ReplayedOffsets>> offsetsByEpoch = new HashMap<>();
 
@@ -60,7 +61,7 @@ final class DeadLetterClassifier {
         LoadedTable table = reader.table();
         ledger = new DeadLetterLedger(reader.storage());
         ledgerFloor = Suppliers.memoize(() ->
-                Ledger.openAt(reader.storage(), committed.ledgerLocation()).readFloor());
+                Ledger.openAt(reader.storage(), committed.ledgerLocation()).readFloor())::get;
         rowCounts = reader.countRowsByEpoch();
         lastPublishedEpoch = committed.deadLetterCount() == 0
                 ? 0

@@ -109,6 +109,10 @@ final class BrokerConnections implements AutoCloseable {
                 config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
     }
 
+    Metrics getMetrics() {
+        return metrics;
+    }
+
     ConsumerConfig getConfig() {
         return config;
     }

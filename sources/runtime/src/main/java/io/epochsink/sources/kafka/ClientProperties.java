@@ -70,15 +70,6 @@ final class ClientProperties {
                         + " in the job file, or bootstrap.servers in the writer's --kafka-properties"));
     }
 
-    /** An interceptor can change or drop records, so ignoring one could save wrong rows. */
-    void checkNoInterceptors() {
-        String classes = userProperties.getOrDefault(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, "");
-        if (!classes.isBlank()) {
-            throw new SourceException("The writer's --kafka-properties has interceptor.classes=" + classes
-                    + ", but the Kafka source runs no interceptors; remove that property");
-        }
-    }
-
     Map<String, Object> createAdminConfig(String bootstrapServers) {
         Map<String, Object> config = new HashMap<>(DEFAULT_SETTINGS);
         config.putAll(userProperties);

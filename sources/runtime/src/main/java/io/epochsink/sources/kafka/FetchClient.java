@@ -34,6 +34,7 @@ final class FetchClient implements AutoCloseable {
     private final BrokerConnections connections;
     private final Metadata metadata;
     private final FetchSettings settings;
+    private final RecordInterceptors interceptors;
     private final ResponseMemory.@Nullable Account memory;
     private final Map<TopicPartition, FetchPosition> positions = new LinkedHashMap<>();
     private final Map<String, BrokerSession> sessionsByBrokerId = new HashMap<>();
@@ -52,6 +53,12 @@ final class FetchClient implements AutoCloseable {
         connections = new BrokerConnections(properties, memory);
         metadata = connections.getMetadata();
         settings = FetchSettings.fromConfig(connections.getConfig());
+        try {
+            interceptors = new RecordInterceptors(connections.getConfig(), connections.getMetrics());
+        } catch (RuntimeException error) {
+            connections.close();
+            throw error;
+        }
     }
 
     @VisibleForTesting
@@ -130,6 +137,7 @@ final class FetchClient implements AutoCloseable {
 
     @Override
     public void close() {
+        interceptors.close();
         connections.close();
         buffers.close();
     }
@@ -151,6 +159,7 @@ final class FetchClient implements AutoCloseable {
     /** Returns whether the position has advanced. */
     boolean deliverRecords(FetchPosition position, PartitionData data) {
         try (PartitionRecords records = new PartitionRecords(position.partition, position.offset, data, buffers)) {
+            records.setInterceptors(interceptors);
             position.listener.onRecords(records, position.topicId);
             if (!records.isExhausted() || records.getNextOffset() == position.offset) {
                 return false;

@@ -29,7 +29,6 @@ public final class KafkaClusters implements AutoCloseable {
     }
 
     public Source openSource(String jobName, String jobUuid, KafkaOptions options) {
-        properties.checkNoInterceptors();
         KafkaCluster cluster = clustersByServers.computeIfAbsent(
                 properties.resolveBootstrapServers(options.bootstrapServers()),
                 servers -> new KafkaCluster(servers, properties, maxConsumerCount, memory));

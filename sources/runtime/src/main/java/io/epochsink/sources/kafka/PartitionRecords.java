@@ -25,6 +25,7 @@ final class PartitionRecords implements AutoCloseable {
     /** Null if the fetch lists none. */
     private final @Nullable AbortedTransactions abortedTransactions;
 
+    private @Nullable RecordInterceptors interceptors;
     private @Nullable RecordBatch batch;
     private @Nullable FetchedBatches openedBatches;
     /** Where the next batch starts in the response's array. */
@@ -54,6 +55,10 @@ final class PartitionRecords implements AutoCloseable {
         buffers.recycleRecords();
     }
 
+    void setInterceptors(RecordInterceptors newInterceptors) {
+        interceptors = newInterceptors;
+    }
+
     /**
      * Returns null after the last record. The bytes of a record are valid until {@link #recycleRecords}.
      *
@@ -68,7 +73,10 @@ final class PartitionRecords implements AutoCloseable {
                     openNextBatch();
                 } else if (record.offset() >= nextOffset) {
                     nextOffset = record.offset() + 1;
-                    return record;
+                    record = interceptors == null ? record : interceptors.interceptRecord(record);
+                    if (record != null) {
+                        return record;
+                    }
                 }
             }
             return null;

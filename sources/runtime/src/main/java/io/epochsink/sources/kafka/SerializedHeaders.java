@@ -51,6 +51,21 @@ final class SerializedHeaders extends RecordHeaders {
         return length;
     }
 
+    /** Returns a modifiable copy with every header. */
+    Headers parseHeaders() {
+        Headers headers = new RecordHeaders();
+        ByteBuffer input = bytes.duplicate();
+        for (int index = 0; index < count; index++) {
+            int nameLength = skipField(input);
+            String name = new String(input.array(), input.position() - nameLength, nameLength, UTF_8);
+            int length = skipField(input);
+            headers.add(
+                    name,
+                    length < 0 ? null : Arrays.copyOfRange(input.array(), input.position() - length, input.position()));
+        }
+        return headers;
+    }
+
     @Override
     public @Nullable Header lastHeader(String key) {
         if (count == 0) {

@@ -2,9 +2,11 @@ package io.epochsink.sources.kafka;
 
 import static io.epochsink.sources.kafka.KafkaFixture.createValues;
 import static io.epochsink.writer.FakeWriter.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.sources.spi.SourceException;
@@ -16,14 +18,23 @@ import java.io.RandomAccessFile;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -296,17 +307,58 @@ class KafkaSourceTest extends SingleBrokerTest {
         assertThat(slice.getMaxBatchRecordCount()).isEqualTo(1);
     }
 
-    /** An interceptor can change records, so a job must not run without one that is configured. */
+    /** Replaces each value with that of the record's first header, and drops a record without headers. */
+    public static final class HeaderInterceptor implements ConsumerInterceptor<ByteBuffer, ByteBuffer> {
+        @Override
+        public ConsumerRecords<ByteBuffer, ByteBuffer> onConsume(ConsumerRecords<ByteBuffer, ByteBuffer> records) {
+            Map<TopicPartition, List<ConsumerRecord<ByteBuffer, ByteBuffer>>> result = new HashMap<>();
+            for (ConsumerRecord<ByteBuffer, ByteBuffer> record : records) {
+                for (Header header : Iterables.limit(record.headers(), 1)) {
+                    result.computeIfAbsent(
+                                    new TopicPartition(record.topic(), record.partition()), key -> new ArrayList<>())
+                            .add(new ConsumerRecord<>(
+                                    record.topic(),
+                                    record.partition(),
+                                    record.offset(),
+                                    null,
+                                    ByteBuffer.wrap(header.value())));
+                }
+            }
+            return new ConsumerRecords<>(result, records.nextOffsets());
+        }
+
+        @Override
+        public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+        @Override
+        public void configure(Map<String, ?> config) {}
+
+        @Override
+        public void close() {}
+    }
+
     @Test
-    void refusesAnInterceptor() {
-        try (KafkaFixture intercepted = new KafkaFixture(
-                broker,
-                Map.of(
-                        "bootstrap.servers",
-                        broker.getBootstrapServers(),
-                        "interceptor.classes",
-                        "example.Decryptor"))) {
-            assertThatThrownBy(intercepted::openSource).hasMessageContaining("interceptor.classes=example.Decryptor");
+    void interceptorChangesAndDropsRecords() throws Exception {
+        Map<String, String> properties = Map.of(
+                "bootstrap.servers",
+                broker.getBootstrapServers(),
+                "interceptor.classes",
+                HeaderInterceptor.class.getName());
+        try (KafkaFixture intercepted = new KafkaFixture(broker, properties);
+                Producer<String, String> producer = kafka.openProducer(Map.of())) {
+            intercepted.createTopic(1);
+            for (String value : List.of("{\"id\":0}", "", "{\"id\":2}", "")) {
+                ProducerRecord<String, String> record = new ProducerRecord<>(intercepted.topic, "original");
+                if (!value.isEmpty()) {
+                    record.headers().add("value", value.getBytes(UTF_8)).add("other", null);
+                }
+                producer.send(record).get();
+            }
+
+            FakeSliceWriter slice = readTopic(intercepted.openSource(), 1).get(0);
+
+            waitForValues(slice, List.of("{\"id\":0}", "{\"id\":2}"));
+            waitUntil(() -> slice.getNextOffset() == 4);
         }
     }
 

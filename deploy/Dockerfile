@@ -1,4 +1,4 @@
-# From the root of the repository: docker build -f deploy/Dockerfile -t epochsink:0.5.0 .
+# From the root of the repository: docker build -f deploy/Dockerfile -t epochsink:0.6.0 .
 FROM eclipse-temurin:17-jdk AS build
 WORKDIR /source
 COPY . .

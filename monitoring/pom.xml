@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochsink</groupId>
     <artifactId>epochsink-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>epochsink-monitoring</artifactId>
   <description>The HTTP port of a process: metrics, health, readiness and status as JSON</description>

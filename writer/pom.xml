@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochsink</groupId>
     <artifactId>epochsink-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>epochsink-writer</artifactId>
   <description>The writer library</description>

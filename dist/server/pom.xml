@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.epochsink</groupId>
     <artifactId>epochsink-dist-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
     <relativePath>../parent</relativePath>
   </parent>
   <artifactId>epochsink-dist-server</artifactId>

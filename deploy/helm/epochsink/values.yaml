@@ -1,4 +1,4 @@
-image: epochsink:0.5.0
+image: epochsink:0.6.0
 # Of every pod, such as one that is bound to an IAM role.
 serviceAccountName: default
 

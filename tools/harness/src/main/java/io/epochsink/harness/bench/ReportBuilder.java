@@ -100,7 +100,8 @@ public final class ReportBuilder {
     public Report buildReport(Duration maxClockSkew) {
         List<Violation> violations = new ArrayList<>(Checker.checkHistory(
                 history, new Checker.Limits(maxClockSkew, scenario.cluster().maxLogBytes(), recording.endMicros())));
-        violations.addAll(ReadingCheck.checkStatuses(history, recording.healthyStatuses()));
+        violations.addAll(ReadingCheck.checkStatuses(
+                history, recording.healthyStatuses(), scenario.jobs().epochInterval()));
         violations.addAll(IsolationCheck.checkEventAges(history, recording.faults(), scenario.maxEventAge()));
         violations.addAll(SavedThroughCheck.checkTimes(
                 history, maxClockSkew, scenario.cluster().launcher().isEmpty()));

@@ -1,5 +1,6 @@
 package io.epochsink.harness.check;
 
+import com.google.common.collect.Comparators;
 import io.epochsink.harness.check.Violation.Promise;
 import io.epochsink.harness.history.JobHistory;
 import io.epochsink.harness.history.JobHistory.CommittedEpoch;
@@ -19,14 +20,18 @@ import java.util.stream.LongStream;
 public final class ReadingCheck {
     private static final int MAX_UNREAD_EPOCH_COUNT = 10;
     private static final Duration MAX_UNREAD_TIME = Duration.ofSeconds(10);
-    private static final Duration MAX_UNREPORTED_WAIT = Duration.ofSeconds(10);
+    private static final Duration MIN_WAIT_LIMIT = Duration.ofSeconds(10);
+    private static final Duration WAIT_BEYOND_INTERVAL = Duration.ofSeconds(5);
 
     /** A status or scrape that was requested at {@code timeMicros} had the phase "running", no blocker and {@code savedEpoch}. */
     public record HealthyStatus(String job, long savedEpoch, long timeMicros) {}
 
     private ReadingCheck() {}
 
-    public static List<Violation> checkStatuses(RunHistory history, Set<HealthyStatus> statuses) {
+    public static List<Violation> checkStatuses(
+            RunHistory history, Set<HealthyStatus> statuses, Duration epochInterval) {
+        long maxWaitMicros =
+                WallClock.toMicros(Comparators.max(MIN_WAIT_LIMIT, epochInterval.plus(WAIT_BEYOND_INTERVAL)));
         var violations = new Violations();
         Map<String, List<HealthyStatus>> statusesByJob = statuses.stream()
                 .sorted(Comparator.comparingLong(HealthyStatus::timeMicros))
@@ -37,17 +42,16 @@ public final class ReadingCheck {
                 job.findEpoch(status.savedEpoch())
                         .ifPresent(epoch -> findWindowStart(job, epoch)
                                 .ifPresent(start -> checkSlices(job, start, epoch, violations)));
-                checkWaitingEvents(job, source, status, violations);
+                checkWaitingEvents(job, source, status, maxWaitMicros, violations);
             }
         }
         return violations.toList();
     }
 
     private static void checkWaitingEvents(
-            JobHistory job, SourceOffsets source, HealthyStatus status, Violations violations) {
+            JobHistory job, SourceOffsets source, HealthyStatus status, long maxWaitMicros, Violations violations) {
         long[] appliedOffsets = job.getEndOffsetsAt(status.timeMicros());
         long[] savedOffsets = job.getEndOffsets(status.savedEpoch());
-        long maxWaitMicros = WallClock.toMicros(MAX_UNREPORTED_WAIT);
         long[] sourceEnds = source.getEndOffsets(status.timeMicros() - maxWaitMicros);
         for (int slice = 0; slice < appliedOffsets.length; slice++) {
             long offset = Math.max(appliedOffsets[slice], savedOffsets[slice]);

@@ -3,14 +3,18 @@ package io.epochsink.harness.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.harness.HistoryFixture;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReadingCheckTest {
     private final HistoryFixture run = new HistoryFixture(Map.of("duration", "20s"));
+    private Duration epochInterval = Duration.ofSeconds(1);
 
     @BeforeEach
     void commitEpochsThatReadOnlyTheFirstSlice() {
@@ -52,16 +56,28 @@ class ReadingCheckTest {
                 .contains("had been waiting for 100");
     }
 
+    @ParameterizedTest
+    @CsvSource({"5, 13", "6, 14", "10, 18"})
+    void allowsTheIntervalPlusFiveSecondsForLongEpochs(int intervalSeconds, int firstViolationSeconds) {
+        run.calls.subList(HistoryFixture.LAST_EPOCH, run.calls.size()).clear();
+        epochInterval = Duration.ofSeconds(intervalSeconds);
+
+        assertThat(checkStatusAt(1_000L * firstViolationSeconds - 100)).isEmpty();
+        assertThat(checkStatusAt(1_000L * firstViolationSeconds + 100)).hasSize(1);
+    }
+
     private List<Violation> checkStatusAt(long millis) {
         return ReadingCheck.checkStatuses(
                 run.buildHistory(),
                 Set.of(new ReadingCheck.HealthyStatus(
-                        run.load.name(), HistoryFixture.LAST_EPOCH, HistoryFixture.toMicros(millis))));
+                        run.load.name(), HistoryFixture.LAST_EPOCH, HistoryFixture.toMicros(millis))),
+                epochInterval);
     }
 
     private List<Violation> checkHealthyStatus(String job, long epoch) {
         return ReadingCheck.checkStatuses(
                 run.buildHistory(),
-                Set.of(new ReadingCheck.HealthyStatus(job, epoch, HistoryFixture.toMicros(1_000 * epoch + 500))));
+                Set.of(new ReadingCheck.HealthyStatus(job, epoch, HistoryFixture.toMicros(1_000 * epoch + 500))),
+                epochInterval);
     }
 }

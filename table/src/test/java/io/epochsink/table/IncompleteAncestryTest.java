@@ -477,6 +477,29 @@ class IncompleteAncestryTest extends SimulatedTableTest {
     }
 
     /** Leaves the ancestry either in more metadata files than one metadata log lists, or only in manifest lists. */
+    @Test
+    void searchOfEarlierVersionsContinuesAfterAFailedLoad() {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+        commitManyExpiringSnapshots(true);
+        // The search reads about 80 versions, newest first.
+        try (var unused =
+                fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/metadata/00015-"))) {
+            assertThatThrownBy(committer::loadTable).hasMessageContaining("was denied");
+        }
+        fixture.loadTable().newFastAppend().commit();
+        long startCount = fixture.simulator.getCounters().get("get_requests");
+
+        assertThat(committer.loadWatermark(job).isRolledBack()).isFalse();
+
+        assertThat(fixture.simulator.getCounters().get("get_requests") - startCount)
+                .isLessThan(30);
+    }
+
     private void commitManyExpiringSnapshots(boolean hasEarlierVersions) {
         Table table = fixture.loadTable();
         table.updateProperties()

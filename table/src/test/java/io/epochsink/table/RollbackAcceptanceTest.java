@@ -2,15 +2,22 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.table.metadata.MissingEpochs;
 import io.epochsink.table.metadata.MissingEpochs.Evidence;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.TableSimClient.FaultHandle;
+import io.epochsink.tablesim.api.Target;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -138,6 +145,67 @@ class RollbackAcceptanceTest extends SimulatedTableTest {
         assertThat(committer.acceptRollback(secondId)).contains("last moved to snapshot " + firstId);
         assertThat(committer.acceptRollback(firstId)).isEmpty();
         assertThat(listLostEpochs()).extracting(MissingEpochs::rowCount).containsExactly(12L);
+    }
+
+    @Test
+    void requestCountOfAnAcceptanceDoesNotGrowWithTheLostEpochs() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpochs(job, 40);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        long startCount = fixture.simulator.getCounters().get("get_requests");
+
+        assertThat(committer.acceptRollback(targetId)).isEmpty();
+
+        assertThat(fixture.simulator.getCounters().get("get_requests") - startCount)
+                .isLessThan(20);
+        assertThat(listLostEpochs()).extracting(MissingEpochs::rowCount).containsExactly(240L);
+    }
+
+    @Test
+    void acceptanceReadsTheLedgersOfAllJobsAtOnce() throws Exception {
+        List<TestJob> jobs = Stream.of("a", "b", "c")
+                .map(name -> fixture.startJob(committer, TestJob.createSpec(name)))
+                .toList();
+        jobs.forEach(committer::commitEpoch);
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        jobs.forEach(committer::commitEpoch);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        List<FaultHandle> holds = jobs.stream()
+                .map(job -> fixture.simulator.addFault(
+                        Fault.hold(Target.GET).forSubstring(job.getState().getUuid() + "/0")))
+                .toList();
+
+        CompletableFuture<String> refusal = CompletableFuture.supplyAsync(() -> committer.acceptRollback(targetId));
+        for (FaultHandle hold : holds) {
+            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        }
+        holds.forEach(FaultHandle::close);
+
+        assertThat(refusal.join()).isEmpty();
+        assertThat(listLostEpochs()).extracting(MissingEpochs::rowCount).containsExactly(6L, 6L, 6L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uncommittedAttemptOfTheLastKeptEpochIsNotCounted(boolean isCommittedEntryTrimmed) {
+        TestJob job = startJob();
+        var unused = job.prepareEmptyEpoch();
+        job.rewindTo(Checkpoint.getDefaultInstance());
+        committer.commitEpoch(job);
+        String entryLocation = Ledger.getEntryLocation(job.getCheckpoint());
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpochs(job, 2);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        if (isCommittedEntryTrimmed) {
+            Ledger.openAt(fixture.storage, entryLocation).writeFloor(2);
+            fixture.storage.deleteObjects(List.of(entryLocation));
+        }
+
+        assertThat(committer.acceptRollback(targetId)).isEmpty();
+
+        assertThat(listLostEpochs().get(0).rowCount()).isEqualTo(isCommittedEntryTrimmed ? null : 12L);
     }
 
     private List<MissingEpochs> listLostEpochs() {

@@ -19,16 +19,28 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds epochsink's latest snapshot from which {@code main} descends. It follows parent ids, which come from the
  * metadata, the stored observation, the headers of manifest lists, and earlier metadata files. Before it reads those files, it
  * looks for {@link Witnesses}.
  */
-record MainLocator(ObjectStorage storage, MainObservations observations) {
+final class MainLocator {
+    private final ObjectStorage storage;
+    private final MainObservations observations;
+    /** Shared by overlapping loads, and kept after one has failed or timed out. */
+    private final AtomicReference<@Nullable EarlierSnapshots> unfinishedSearch = new AtomicReference<>();
+
+    MainLocator(ObjectStorage storage, MainObservations observations) {
+        this.storage = storage;
+        this.observations = observations;
+    }
+
     /** An ancestor of {@code main}. If {@code isOwn}, it is, or is known to descend from, epochsink's snapshot with {@code sequenceNumber}. */
     private record Ancestor(long sequenceNumber, boolean isOwn, Optional<Long> parentId) {
         static Ancestor createOwn(long sequenceNumber) {
@@ -36,16 +48,14 @@ record MainLocator(ObjectStorage storage, MainObservations observations) {
         }
     }
 
-    /**
-     * Reads files only if the metadata lacks a part of the ancestry, and throws if a read fails. The search has no time limit:
-     * if its caller times out, it still ends and records its observation, which the next load finds.
-     */
+    /** Reads files only if the metadata lacks a part of the ancestry, and throws if a read fails. The next call does not read the same metadata files again. */
     MainPosition locateMain(TableMetadata table, Lineage lineage) {
         Snapshot head = table.currentSnapshot();
         if (head == null) {
             return MainPosition.createLocated(0);
         }
         MainPosition position = new Search(table, lineage, head).followParents();
+        unfinishedSearch.set(null);
         if (position.isLocated()
                 && !lineage.equals(Lineage.EMPTY)
                 && head.snapshotId() != lineage.head().snapshotId()) {
@@ -54,6 +64,15 @@ record MainLocator(ObjectStorage storage, MainObservations observations) {
                     new Observation(lineage.head().snapshotId(), head.snapshotId(), position.sequenceNumber(), true));
         }
         return position;
+    }
+
+    private EarlierSnapshots continueSearch(TableMetadata table) {
+        EarlierSnapshots search = unfinishedSearch.get();
+        if (search == null || !search.tryIncludeVersion(table)) {
+            search = new EarlierSnapshots(storage, table);
+            unfinishedSearch.set(search);
+        }
+        return search;
     }
 
     private final class Search {
@@ -72,7 +91,7 @@ record MainLocator(ObjectStorage storage, MainObservations observations) {
             this.table = table;
             this.lineage = lineage;
             observation = Suppliers.memoize(() -> observations.findObservation(table, lineage))::get;
-            earlierSnapshots = Suppliers.memoize(() -> new EarlierSnapshots(storage, table))::get;
+            earlierSnapshots = Suppliers.memoize(() -> continueSearch(table))::get;
             // The oldest retained ancestor has lost the fewest files to corrections and compaction.
             hasWitness = Suppliers.memoize(() -> Witnesses.readFrom(table, lineage)
                     .hasDescendant(storage, Rollbacks.findLastOwnAncestor(table).orElse(head)))::get;

@@ -6,7 +6,9 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Longs;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.Prefetcher;
 import io.epochsink.storage.StoredObject;
+import io.epochsink.storage.ThreadPools;
 import io.epochsink.table.api.MaintenanceStore.CommitAttempt;
 import io.epochsink.table.api.MaintenanceStore.FilePage;
 import io.epochsink.table.api.MaintenanceStore.FileRange;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -89,17 +92,32 @@ public record TableFiles(ObjectStorage storage, TableLocations locations) {
         return prefixes;
     }
 
-    /** Returns the directory of each job's ledger by its UUID, with one request for each. */
+    /** Returns the directory of each job's ledger by its UUID. Each takes one request, so UUIDs with different first digits are listed concurrently. */
     public Map<String, String> listLedgers() {
+        List<String> digits =
+                IntStream.range(0, 16).mapToObj(Integer::toHexString).toList();
+        ExecutorService threads = ThreadPools.createElasticPool("list-ledgers", digits.size());
+        try {
+            Map<String, String> directories = new TreeMap<>();
+            new Prefetcher<>(digits, digit -> 0, this::listLedgers, new Prefetcher.Window(digits.size(), 0), threads)
+                    .takeAll()
+                    .forEach(directories::putAll);
+            return directories;
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private Map<String, String> listLedgers(String firstDigit) {
         Map<String, String> directories = new TreeMap<>();
         String root = locations.ledger() + "/";
-        Iterator<StoredObject> objects = storage.listObjects(root);
+        Iterator<StoredObject> objects = storage.listObjects(root + firstDigit);
         while (objects.hasNext()) {
             String location = objects.next().location();
             findLedgerOwner(location).ifPresent(uuid -> directories.put(uuid, locations.getLedgerDirectory(uuid)));
             int directoryEnd = location.indexOf('/', root.length());
             objects = storage.listObjects(
-                    root,
+                    root + firstDigit,
                     Comparators.max(
                             location,
                             location.substring(0, directoryEnd < 0 ? location.length() : directoryEnd) + "/~"));

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -17,27 +18,41 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
 
-/** One search for expired snapshots in a table's earlier metadata files, which outlive an expiry. Methods block, and throw if a read fails. */
+/** One search for expired snapshots in a table's earlier metadata files, which outlive an expiry. Methods are thread-safe, block, and throw if a read fails; the next call continues with that file. */
 public final class EarlierSnapshots {
     /** Any number of other clients' versions may follow epochsink's last commit. It has caused one a second before that. */
     private static final int MAX_OLDER_VERSION_COUNT = 32;
 
     private final ObjectStorage storage;
-    private final TableMetadata table;
     private final long lineageSequenceNumber;
     private final Map<Long, Snapshot> snapshotsById = new HashMap<>();
     private final Set<String> listedLocations = new HashSet<>();
     private final Deque<String> unreadLocations = new ArrayDeque<>();
+    private TableMetadata table;
     private int olderVersionCount;
 
     public EarlierSnapshots(ObjectStorage storage, TableMetadata table) {
         this.storage = storage;
         this.table = table;
+        lineageSequenceNumber = getLineageSequenceNumber(table);
+        unreadLocations.addAll(addVersion(table));
+    }
+
+    /** Extends the search to {@code version}, unless that is of another table or follows another commit of epochsink. */
+    public synchronized boolean tryIncludeVersion(TableMetadata version) {
+        if (!version.uuid().equals(table.uuid()) || getLineageSequenceNumber(version) != lineageSequenceNumber) {
+            return false;
+        }
+        table = version;
+        Lists.reverse(addVersion(version)).forEach(unreadLocations::addFirst);
+        return true;
+    }
+
+    private static long getLineageSequenceNumber(TableMetadata table) {
         Lineage lineage = Lineage.readFrom(table);
-        lineageSequenceNumber = lineage.equals(Lineage.EMPTY)
+        return lineage.equals(Lineage.EMPTY)
                 ? table.lastSequenceNumber()
                 : lineage.head().sequenceNumber();
-        addVersion(table);
     }
 
     /** Returns nothing if the file is missing or damaged, as a failed commit can leave it, or is not in a supported storage. */
@@ -89,23 +104,26 @@ public final class EarlierSnapshots {
                 .filter(parent -> parent.sequenceNumber() < child.sequenceNumber());
     }
 
-    public Optional<Snapshot> findSnapshot(long snapshotId) {
+    public synchronized Optional<Snapshot> findSnapshot(long snapshotId) {
         while (!snapshotsById.containsKey(snapshotId)
                 && !unreadLocations.isEmpty()
                 && olderVersionCount < MAX_OLDER_VERSION_COUNT) {
-            readVersion(storage, table, unreadLocations.remove()).ifPresent(this::addVersion);
+            Optional<TableMetadata> version = readVersion(storage, table, unreadLocations.element());
+            unreadLocations.removeFirst();
+            version.map(this::addVersion).ifPresent(unreadLocations::addAll);
         }
         return Optional.ofNullable(snapshotsById.get(snapshotId));
     }
 
-    private void addVersion(TableMetadata version) {
+    /** Returns the locations of earlier versions that were not known yet, newest first. */
+    private List<String> addVersion(TableMetadata version) {
         version.snapshots().forEach(snapshot -> snapshotsById.putIfAbsent(snapshot.snapshotId(), snapshot));
         if (version.lastSequenceNumber() < lineageSequenceNumber) {
             olderVersionCount++;
         }
-        Lists.reverse(version.previousFiles()).stream()
+        return Lists.reverse(version.previousFiles()).stream()
                 .map(TableMetadata.MetadataLogEntry::file)
                 .filter(listedLocations::add)
-                .forEach(unreadLocations::add);
+                .toList();
     }
 }

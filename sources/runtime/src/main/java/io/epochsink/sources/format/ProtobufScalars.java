@@ -13,6 +13,7 @@ import io.epochsink.writer.record.InvalidValueException;
 import io.epochsink.writer.record.ValueConverter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.time.LocalTime;
 
 /** Compiles the writers of the Protobuf values that one primitive column takes. */
 @SuppressWarnings("UnnecessaryLongToIntConversion") // Protobuf truncates the varint of a 32-bit field.
@@ -63,11 +64,7 @@ record ProtobufScalars(ByteReader input, ValueConverter converter) {
             }
             case TIMESTAMP -> () -> converter.writeTimestamp(column, index.readLastBits(0), readInt(index, 1), true);
             case DATE -> () -> writeDate(index, column);
-            case TIME_OF_DAY ->
-                () -> converter.writeTimeOfDay(
-                        column,
-                        (readInt(index, 0) * 60L + readInt(index, 1)) * 60 + readInt(index, 2),
-                        readInt(index, 3));
+            case TIME_OF_DAY -> () -> writeTimeOfDay(index, column);
             case BINARY_DECIMAL ->
                 () -> {
                     int length = readInt(index, 0);
@@ -82,13 +79,25 @@ record ProtobufScalars(ByteReader input, ValueConverter converter) {
     }
 
     private void writeDate(MessageIndex index, Field column) throws InvalidValueException {
+        int year = readInt(index, 0);
+        if (year == 0) {
+            throw new InvalidValueException(column, "the date is partial: it has no year");
+        }
         try {
             converter.writeDate(
                     column,
-                    LocalDate.of(readInt(index, 0), readInt(index, 1), readInt(index, 2))
-                            .toEpochDay());
+                    LocalDate.of(year, readInt(index, 1), readInt(index, 2)).toEpochDay());
         } catch (DateTimeException e) {
             throw new InvalidValueException(column, "the date is partial or invalid: " + e.getMessage());
+        }
+    }
+
+    private void writeTimeOfDay(MessageIndex index, Field column) throws InvalidValueException {
+        try {
+            LocalTime time = LocalTime.of(readInt(index, 0), readInt(index, 1), readInt(index, 2));
+            converter.writeTimeOfDay(column, time.toSecondOfDay(), readInt(index, 3));
+        } catch (DateTimeException e) {
+            throw new InvalidValueException(column, "the time is a leap second or invalid: " + e.getMessage());
         }
     }
 

@@ -59,6 +59,10 @@ class ValueConversionTest extends RegistryTest {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             message M { optional E v = 1; } enum E { A = 0; B = 010; C = 0x0A; } | 0808   |              | B
             import 'google/type/date.proto'; message M { optional google.type.Date v = 1; } | 0a0708eb0f1001181f | date | 2027-01-31
+            import 'google/type/date.proto'; message M { optional google.type.Date v = 1; } | 0a041003180e | date | [invalid_value]
+            import 'google/type/timeofday.proto'; message M { optional google.type.TimeOfDay v = 1; } | 0a06080c103b183b | string | 12:59:59
+            import 'google/type/timeofday.proto'; message M { optional google.type.TimeOfDay v = 1; } | 0a06080c103b183c | string | [invalid_value]
+            import 'google/type/timeofday.proto'; message M { optional google.type.TimeOfDay v = 1; } | 0a04080c104b | string | [invalid_value]
             import 'confluent/type/decimal.proto'; message M { optional confluent.type.Decimal v = 1; } | 0a050a017b1802 | decimal(9,3) | 1.230
             import 'google/type/phone_number.proto'; message M { optional google.type.PhoneNumber.ShortCode v = 1; } | 0a00 | binary | java.nio.HeapByteBuffer[pos=0 lim=0 cap=0]
             message M { map<int32, int32> v = 1; }                       | 0a04080110020a0408011003 | | {1=3}

@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.protocol.ReplacedFieldNames;
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.protocol.v1.JobSpec;
@@ -120,6 +121,15 @@ class ColumnHistoryTest extends SimulatedTableTest {
                 .extracting(FormerField::getFieldId)
                 .containsExactly(
                         fixture.loadTable().schema().findField("new_email").fieldId());
+    }
+
+    @Test
+    void formerNameIsKeptWhenAnotherColumnTakesItInAnotherLetterCase() {
+        int fieldId = fixture.loadTable().schema().findField("email").fieldId();
+        updateSchema(update -> update.renameColumn("email", "old_email"));
+        updateSchema(update -> update.addColumn("Email", Types.StringType.get()));
+
+        assertThat(listFormerNames()).contains(ReplacedFieldNames.formatName(fieldId, "email"));
     }
 
     @Test

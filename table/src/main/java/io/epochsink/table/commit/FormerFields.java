@@ -8,9 +8,11 @@ import io.epochsink.protocol.v1.FormerField;
 import io.epochsink.table.metadata.ColumnHistory;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -23,7 +25,10 @@ public final class FormerFields {
 
     /** The result is sorted, so that a layout does not change when another client removes a schema. */
     public static List<FormerField> listFields(TableMetadata metadata, ColumnHistory history) {
-        return Stream.concat(listUnusedNames(metadata, history).stream(), listReplacedFields(history.names()).stream())
+        List<FormerField> unusedNames = listUnusedNames(metadata, history);
+        Set<FormerField> listedNames = new HashSet<>(unusedNames);
+        ColumnHistory.listNames(metadata.schema()).forEach(entry -> listedNames.add(createField(entry)));
+        return Stream.concat(unusedNames.stream(), listReplacedFields(history.names(), listedNames).stream())
                 .toList();
     }
 
@@ -46,12 +51,16 @@ public final class FormerFields {
                 .toList();
     }
 
-    /** Returns the fields whose name a later field took, sorted by id and name. */
-    private static List<FormerField> listReplacedFields(List<ColumnHistory.Name> names) {
+    /**
+     * Returns the fields whose name a later field took, sorted by id and name. {@code listedNames} lacks a name that another field
+     * has taken in another letter case.
+     */
+    private static List<FormerField> listReplacedFields(List<ColumnHistory.Name> names, Set<FormerField> listedNames) {
         Map<ColumnHistory.Name, Integer> lastIds = new HashMap<>();
         names.forEach(entry -> lastIds.put(removeFieldId(entry), entry.fieldId()));
         return names.stream()
-                .filter(entry -> lastIds.getOrDefault(removeFieldId(entry), entry.fieldId()) != entry.fieldId())
+                .filter(entry -> lastIds.getOrDefault(removeFieldId(entry), entry.fieldId()) != entry.fieldId()
+                        || !listedNames.contains(createField(entry)))
                 .map(entry -> FormerField.newBuilder()
                         .setParentId(entry.parentId())
                         .setName(ReplacedFieldNames.formatName(entry.fieldId(), entry.name()))
@@ -64,6 +73,12 @@ public final class FormerFields {
 
     private static ColumnHistory.Name removeFieldId(ColumnHistory.Name entry) {
         return new ColumnHistory.Name(entry.parentId(), entry.name(), 0);
+    }
+
+    private static FormerField createField(ColumnHistory.Name entry) {
+        return createName(entry.parentId(), entry.name()).toBuilder()
+                .setFieldId(entry.fieldId())
+                .build();
     }
 
     private static FormerField createName(int parentId, String name) {

@@ -12,4 +12,4 @@
 **Cost.** A coordinator of 0.3.0 refuses the repeated submission of a job with either option. The fix caused a [regression](bug-first-update-discards-log.md), which is fixed.
 
 **A relative,** found by a model tester: a key with its schema id in a header was logged for a `binary` column, and then saved undecoded in a `string` column. With a registry, the digest now covers the column
-of a whole key, at the same cost. `test_logged_key_is_decoded_for_its_new_column` shows it. A column that is replaced by one of the same name and another type does not change the digest; that was not run.
+of a whole key, at the same cost. `test_logged_key_is_decoded_for_its_new_column` shows it. A column that is replaced by one of the same name and another type had [the same defect](bug-key-keeps-old-decoding.md).

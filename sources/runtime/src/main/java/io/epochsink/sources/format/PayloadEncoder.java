@@ -2,6 +2,7 @@ package io.epochsink.sources.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.SchemaResolver.Outcome;
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.storage.DeadLetterReason;
@@ -12,8 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.util.ByteBuffers;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,29 +24,41 @@ import org.jspecify.annotations.Nullable;
  * Turns the Kafka records of one partition into payloads.
  *
  * <p>A payload has an item for each of the job's metadata mappings, and then the record's value. An item is its length
- * (4 bytes, little-endian; -1 for null) and its bytes, which for a number are 8, little-endian. Writer logs store
- * payloads, so a change of this format must also change {@code SourceSpec.payload_digest}.
+ * (4 bytes, little-endian; -1 for null) and its bytes, which for a number are 8, little-endian. The item of a whole key
+ * whose schema id is in a header starts with that id, and follows {@link #SCHEMA_ID_MARKER} and the id's length. Writer logs store
+ * payloads, so they depend on no column, and a change of an item's meaning must also change {@code SourceSpec.payload_digest}.
  */
 public final class PayloadEncoder {
     static final int NULL_LENGTH = -1;
 
+    /** Release 0.5.0 fails on this length with an unchecked exception, and so reads its source again. */
+    static final int SCHEMA_ID_MARKER = Integer.MAX_VALUE;
+
     private final JobFormat format;
     private final boolean isPlainJson;
     private final List<ColumnMapping> metadata;
-    private final Set<String> decodedKeyColumns;
     private final SchemaResolver keySchemas;
     private final SchemaResolver valueSchemas;
 
-    PayloadEncoder(JobFormat format, Schema table, Duration maxRegistryLag) {
+    private volatile boolean resolvesKeySchemas;
+
+    PayloadEncoder(JobFormat format, TableLayout layout, Duration maxRegistryLag) {
         this.format = format;
         isPlainJson = format.options().isPlainJson() && format.registry() == null && format.fileSchema() == null;
         metadata = format.options().listMetadataMappings();
-        decodedKeyColumns = metadata.stream()
-                .filter(mapping -> isDecodedKey(mapping, table.findType(mapping.column())))
-                .map(ColumnMapping::column)
-                .collect(Collectors.toSet());
         keySchemas = new SchemaResolver(format, RecordPart.KEY, maxRegistryLag);
         valueSchemas = new SchemaResolver(format, RecordPart.VALUE, maxRegistryLag);
+        setLayout(layout);
+    }
+
+    /** The columns of {@code layout} decide whether a record waits for the schema of its key. Any thread may call it. */
+    public void setLayout(TableLayout layout) {
+        resolvesKeySchemas = format.registry() != null
+                && metadata.stream()
+                        .filter(mapping -> mapping.origin() == ColumnMapping.Origin.KEY)
+                        .anyMatch(mapping -> isDecodedKey(
+                                mapping,
+                                SchemaParser.fromJson(layout.getSchemaJson()).findType(mapping.column())));
     }
 
     /** A binary or fixed column takes a whole key as it is, whatever its first bytes are. */
@@ -109,7 +121,7 @@ public final class PayloadEncoder {
 
     private Outcome resolveSchemas(ConsumerRecord<ByteBuffer, ByteBuffer> record, ByteBuffer value, boolean blocks) {
         Outcome outcome = valueSchemas.resolveSchema(value, record, blocks);
-        return outcome.isResolved() && !decodedKeyColumns.isEmpty() && record.key() != null
+        return outcome.isResolved() && resolvesKeySchemas && record.key() != null
                 ? keySchemas.resolveSchema(getContent(record, RecordPart.KEY), record, blocks)
                 : outcome;
     }
@@ -131,11 +143,17 @@ public final class PayloadEncoder {
             ByteBuffer item = getMetadata(metadata.get(index), record);
             items[index] = item;
             sizeBytes += Integer.BYTES + (item == null ? 0L : item.remaining());
+            sizeBytes += measureSchemaId(metadata.get(index), item, record) > 0 ? 2 * Integer.BYTES : 0;
         }
 
         byte[] payload = new byte[(int) sizeBytes];
         ByteBuffer output = ByteBuffer.wrap(payload).order(ByteOrder.LITTLE_ENDIAN);
-        for (ByteBuffer item : items) {
+        for (int index = 0; index < items.length; index++) {
+            ByteBuffer item = items[index];
+            int idLength = measureSchemaId(metadata.get(index), item, record);
+            if (idLength > 0) {
+                output.putInt(SCHEMA_ID_MARKER).putInt(idLength);
+            }
             if (item == null) {
                 output.putInt(NULL_LENGTH);
             } else {
@@ -146,12 +164,19 @@ public final class PayloadEncoder {
         return payload;
     }
 
+    /** Returns how many bytes of a header precede the whole key in {@code item}; 0 for another item. */
+    private static int measureSchemaId(
+            ColumnMapping mapping, @Nullable ByteBuffer item, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
+        return item != null
+                        && mapping.origin() == ColumnMapping.Origin.KEY
+                        && mapping.path().isEmpty()
+                ? item.remaining() - record.key().remaining()
+                : 0;
+    }
+
     private @Nullable ByteBuffer getMetadata(ColumnMapping mapping, ConsumerRecord<ByteBuffer, ByteBuffer> record) {
         return switch (mapping.origin()) {
-            case KEY ->
-                record.key() != null && decodedKeyColumns.contains(mapping.column())
-                        ? getContent(record, RecordPart.KEY)
-                        : record.key();
+            case KEY -> record.key() == null ? null : getContent(record, RecordPart.KEY);
             case TOPIC -> ByteBuffer.wrap(record.topic().getBytes(UTF_8));
             case PARTITION -> encodeNumber(record.partition());
             case OFFSET -> encodeNumber(record.offset());

@@ -23,6 +23,7 @@ import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.TimeCount;
 import io.epochsink.writer.record.UnmatchedKeys;
 import io.epochsink.writer.record.ValueConverter;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +55,7 @@ final class PayloadReader {
     private final RowBuilder row;
     private final ValueConverter converter;
     private final ByteReader input = new ByteReader();
+    private final BitSet decodedKeyIndexes = new BitSet();
     private final UnmatchedKeys unmatchedKeys = new UnmatchedKeys();
     private final Map<String, TopicReaders> readersByTopic = new HashMap<>();
     private String topic = "";
@@ -70,6 +72,11 @@ final class PayloadReader {
         this.bindings = bindings;
         this.row = row;
         converter = new ValueConverter(row, bindings.spec);
+        List<ColumnMapping> metadata = bindings.format.options().listMetadataMappings();
+        for (int index = 0; index < metadata.size(); index++) {
+            ColumnMapping mapping = metadata.get(index);
+            decodedKeyIndexes.set(index, PayloadEncoder.isDecodedKey(mapping, bindings.binder.getColumn(mapping).type));
+        }
     }
 
     void setTopic(String newTopic) {
@@ -143,6 +150,14 @@ final class PayloadReader {
         input.startRecord(bytes, start, end - start);
         for (int index = 0; index < current.metadata.size(); index++) {
             int length = input.readFixed32();
+            if (length == PayloadEncoder.SCHEMA_ID_MARKER) {
+                int idLength = input.readFixed32();
+                length = input.readFixed32();
+                if (!decodedKeyIndexes.get(index)) {
+                    input.skipBytes(idLength);
+                    length -= idLength;
+                }
+            }
             if (length != PayloadEncoder.NULL_LENGTH) {
                 int itemStart = input.skipBytes(length);
                 input.startRecord(bytes, itemStart, length);

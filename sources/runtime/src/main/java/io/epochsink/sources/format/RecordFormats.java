@@ -27,8 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.SchemaParser;
 
 /** The schemas and registries of one process, shared by its sources and its decoders. It is thread-safe. */
 public final class RecordFormats implements RecordDecoderFactory {
@@ -79,11 +77,8 @@ public final class RecordFormats implements RecordDecoderFactory {
         return row -> new SourceDecoder(bindings, row);
     }
 
-    /** The columns of {@code layout} decide which keys are decoded with a schema. */
     public PayloadEncoder createEncoder(SourceOptions source, TableLayout layout) {
-        Schema table =
-                source.format().mappings().isEmpty() ? new Schema() : SchemaParser.fromJson(layout.getSchemaJson());
-        return new PayloadEncoder(getFormat(source, layout), table, maxRegistryLag);
+        return new PayloadEncoder(getFormat(source, layout), layout, maxRegistryLag);
     }
 
     /** Returns the tag in the reasons of the dead letters that a job with {@code source} writes now. */

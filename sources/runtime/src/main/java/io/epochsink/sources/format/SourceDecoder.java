@@ -118,8 +118,11 @@ final class SourceDecoder implements RecordDecoder {
     public ByteBuffer getRawBytes(ByteBuffer payload) {
         ByteBuffer value = payload.duplicate().order(ByteOrder.LITTLE_ENDIAN);
         for (int index = 0; index < metadataCount; index++) {
-            int length = Math.max(0, value.getInt());
-            value.position(value.position() + length);
+            int length = value.getInt();
+            if (length == PayloadEncoder.SCHEMA_ID_MARKER) {
+                length = value.position(value.position() + Integer.BYTES).getInt();
+            }
+            value.position(value.position() + Math.max(0, length));
         }
         return value;
     }

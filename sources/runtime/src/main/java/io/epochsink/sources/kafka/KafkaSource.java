@@ -92,7 +92,11 @@ final class KafkaSource implements Source {
         scanners.forEach(scanner -> scanner.setAssignment(assignment));
         for (SliceWriter slice : assignment.slices()) {
             PartitionSlice previous = slicesByIndex.get(slice.getSlice());
-            if (slice.isRevoked() || (previous != null && previous.getSlice().equals(slice) && previous.isActive())) {
+            if (slice.isRevoked()) {
+                continue;
+            }
+            if (previous != null && previous.getSlice().equals(slice) && previous.isActive()) {
+                previous.setLayout(assignment.layout());
                 continue;
             }
             if (previous != null) {

@@ -1,6 +1,7 @@
 package io.epochsink.sources.kafka;
 
 import io.epochsink.protocol.v1.SliceRange;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.kafka.FetchedBatches.OffsetGap;
 import io.epochsink.sources.options.KafkaOptions;
@@ -106,6 +107,10 @@ final class PartitionSlice {
                     "The job's slice " + name + " is not a partition of the topic " + String.join(" or ", topics));
         }
         return new TopicPartition(topic, Integer.parseInt(number));
+    }
+
+    void setLayout(TableLayout layout) {
+        payloads.setLayout(layout);
     }
 
     Writer getWriter() {

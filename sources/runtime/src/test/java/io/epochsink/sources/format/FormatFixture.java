@@ -158,7 +158,7 @@ final class FormatFixture {
         for (int requestCount = 0; ; requestCount++) {
             assertThat(requestCount).as("requests for one epoch").isLessThanOrEqualTo(maxRequestCount);
             try {
-                return stageOnce(records);
+                return stagePayloads(encodeRecords(records));
             } catch (CompletionException e) {
                 if (!(e.getCause() instanceof SchemaChangeException request)) {
                     throw e;
@@ -168,7 +168,21 @@ final class FormatFixture {
         }
     }
 
-    private Result stageOnce(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) throws IOException {
+    /** Returns the payloads that a source logs for the table's current columns. */
+    List<Payload> encodeRecords(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {
+        PayloadEncoder encoder = formats.createEncoder(
+                loggedSource, table.createLayout(spec.getName()).build());
+        return records.stream()
+                .map(record -> Objects.requireNonNullElseGet(
+                        encoder.tryEncodeRecord(record),
+                        () -> await().pollInSameThread()
+                                .pollInterval(Duration.ofMillis(5))
+                                .atMost(Duration.ofMinutes(2))
+                                .until(() -> encoder.tryEncodeRecord(record), Objects::nonNull)))
+                .toList();
+    }
+
+    Result stagePayloads(List<Payload> payloads) throws IOException {
         Schema schema = table.metadata.schema();
         Align align = Align.newBuilder()
                 .setJobUuid(jobUuid)
@@ -178,15 +192,6 @@ final class FormatFixture {
                         .setDataLocation(directory.toString())
                         .setDeadLetterDataLocation(directory.toString()))
                 .build();
-        PayloadEncoder encoder = formats.createEncoder(loggedSource, align.getLayout());
-        List<Payload> payloads = records.stream()
-                .map(record -> Objects.requireNonNullElseGet(
-                        encoder.tryEncodeRecord(record),
-                        () -> await().pollInSameThread()
-                                .pollInterval(Duration.ofMillis(5))
-                                .atMost(Duration.ofMinutes(2))
-                                .until(() -> encoder.tryEncodeRecord(record), Objects::nonNull)))
-                .toList();
         StagedEpoch staged;
         try (ParquetEpochStager stager = ParquetEpochStager.create(Map.of(), formats)) {
             StagingInput input = new StagingInput(payloads.size(), 1 << 20, () -> new PayloadCursor(payloads));
@@ -203,9 +208,9 @@ final class FormatFixture {
         });
         int stagedCount = result.rows.size() + result.reasons.size();
         if (expectsPartialEpoch) {
-            assertThat(stagedCount).isStrictlyBetween(0, records.size());
+            assertThat(stagedCount).isStrictlyBetween(0, payloads.size());
         } else {
-            assertThat(stagedCount).isEqualTo(records.size());
+            assertThat(stagedCount).isEqualTo(payloads.size());
         }
         return result;
     }

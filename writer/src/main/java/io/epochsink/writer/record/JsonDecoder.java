@@ -213,6 +213,11 @@ public final class JsonDecoder implements RecordDecoder {
             return;
         }
         boolean hasScalar = reader.skipValue(token);
+        InvalidValueException mappingFailure =
+                token == Token.ARRAY && hasScalar ? target.findItemMappingFailure() : null;
+        if (mappingFailure != null) {
+            throw mappingFailure;
+        }
         boolean needsColumn = hasScalar || (token != Token.NULL && (!addsColumns || destination.declaration != null));
         if (needsColumn && !target.ignoresUnknown()) {
             throw target.createUnknownFieldFailure(Optional.empty());

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +18,21 @@ import org.jspecify.annotations.Nullable;
  * @param name the last of those names
  * @param parent the struct that has, or would have, the value's column; null for a record or an item, and inside a value
  *     without a column
+ * @param openStruct the innermost struct around the value that is being written; null if it is outside the value's item
  * @param column null if the table has none for the value as a whole
  * @param routes the job's mappings that lead to the value or into it
  * @param ignoresUnknown whether a part without a column is dropped, instead of making a bad record
+ * @param failure null unless the value is mapped to a column that it cannot reach
  */
 public record Target(
         String path,
         String name,
         @Nullable Field parent,
+        @Nullable Field openStruct,
         @Nullable Field column,
         List<Route> routes,
-        boolean ignoresUnknown) {
+        boolean ignoresUnknown,
+        @Nullable InvalidValueException failure) {
     /** A mapped {@code column} of the struct {@code parent}, and the remaining field names that lead to its value. */
     public record Route(List<String> names, Field parent, Field column) {
         public boolean startsWith(String name) {
@@ -47,6 +52,13 @@ public record Target(
 
         public Route dropFirstName() {
             return new Route(names.subList(1, names.size()), parent, column);
+        }
+
+        InvalidValueException createUnreachableFailure() {
+            return new InvalidValueException(
+                    column,
+                    "the path of source.mapping.%s does not lead through the value that fills %s, or leads through another list or map; map that value too, or use a top-level column"
+                            .formatted(column.getPath(), parent.getPath()));
         }
     }
 
@@ -107,16 +119,16 @@ public record Target(
     }
 
     public static Target createRoot(@Nullable Field column, List<Route> routes, boolean ignoresUnknown) {
-        return new Target("", "", null, column, routes, ignoresUnknown);
+        return new Target("", "", null, null, column, routes, ignoresUnknown, null);
     }
 
     public Target withRoutes(List<Route> newRoutes) {
-        return new Target(path, name, parent, column, newRoutes, ignoresUnknown);
+        return new Target(path, name, parent, openStruct, column, newRoutes, ignoresUnknown, failure);
     }
 
-    /** Returns the target of the same value in the column {@code columnName} of {@code struct}, which may be missing. */
-    public Target withColumn(@Nullable Field struct, String columnName, @Nullable Field newColumn) {
-        return new Target(path, columnName, struct, newColumn, routes, ignoresUnknown);
+    /** Returns the target of the same value in the column {@code columnName} of {@code struct}. That column may be missing. */
+    public Target withColumn(Field struct, String columnName, @Nullable Field newColumn) {
+        return new Target(path, columnName, struct, struct, newColumn, routes, ignoresUnknown, failure);
     }
 
     /** Returns the column if it is a struct. */
@@ -126,10 +138,12 @@ public record Target(
 
     /** Returns the target of a field, which has {@code ownColumn} and the routes that {@code leadsToField} accepts. */
     public Target enterField(String fieldName, @Nullable Field ownColumn, Predicate<Route> leadsToField) {
+        Field struct = findStruct();
         return new Target(
                 path.isEmpty() ? fieldName : path + "." + fieldName,
                 fieldName,
-                findStruct(),
+                struct,
+                struct == null ? openStruct : struct,
                 ownColumn,
                 routes.isEmpty()
                         ? routes
@@ -137,7 +151,8 @@ public record Target(
                                 .filter(leadsToField)
                                 .map(Route::dropFirstName)
                                 .toList(),
-                ignoresUnknown);
+                ignoresUnknown,
+                null);
     }
 
     /** Returns the target of an element of a list, or of a part of a map. Only mappings of columns inside it apply. */
@@ -145,7 +160,7 @@ public record Target(
         List<Route> innerRoutes = routes.stream()
                 .filter(route -> item.hasDescendant(route.column))
                 .toList();
-        return new Target(path, name, null, item, innerRoutes, ignoresUnknown);
+        return new Target(path, name, null, null, item, innerRoutes, ignoresUnknown, null);
     }
 
     /** Returns one target for each column that takes the value. No route of theirs ends at the value. */
@@ -154,30 +169,58 @@ public record Target(
             return List.of(this);
         }
         List<Target> targets = new ArrayList<>();
-        List<Route> ownRoutes = new ArrayList<>();
-        List<Route> otherRoutes = new ArrayList<>();
-        for (Route route : routes) {
-            if (!route.names.isEmpty()) {
-                boolean isOwn =
-                        column != null && (column.kind == FieldKind.STRUCT || column.hasDescendant(route.column));
-                (isOwn ? ownRoutes : otherRoutes).add(route);
-            } else if (route.parent.isRoot() || route.parent.equals(parent)) {
-                // A nested column can be written only while its struct is open.
-                targets.add(new Target(path, name, route.parent, route.column, List.of(), ignoresUnknown));
+        List<Route> remaining = routes.stream()
+                .filter(route -> !route.names.isEmpty())
+                .collect(Collectors.toCollection(ArrayList::new));
+        for (Route mapping : routes) {
+            if (mapping.names.isEmpty() && isOpen(mapping.parent)) {
+                List<Route> innerRoutes = removeRoutes(remaining, route -> mapping.column.hasDescendant(route.column));
+                targets.add(new Target(
+                        path, name, mapping.parent, mapping.parent, mapping.column, innerRoutes, ignoresUnknown, null));
+            } else if (mapping.names.isEmpty()) {
+                targets.add(
+                        new Target(path, name, null, null, null, List.of(), false, mapping.createUnreachableFailure()));
             }
         }
         if (column != null) {
-            targets.add(new Target(path, name, parent, column, ownRoutes, ignoresUnknown));
+            targets.add(withRoutes(removeRoutes(
+                    remaining, route -> column.kind == FieldKind.STRUCT || column.hasDescendant(route.column))));
         }
-        if (targets.isEmpty() || !otherRoutes.isEmpty()) {
+        if (!remaining.isEmpty()) {
             // Another target saves the whole value, if there is one.
-            targets.add(new Target(path, name, parent, null, otherRoutes, ignoresUnknown || !targets.isEmpty()));
+            targets.add(new Target(
+                    path, name, parent, openStruct, null, remaining, ignoresUnknown || !targets.isEmpty(), null));
         }
         return targets;
     }
 
+    /** A column can be written only while its struct is open. */
+    private boolean isOpen(Field struct) {
+        return struct.isRoot()
+                || (openStruct != null && (struct.equals(openStruct) || struct.hasDescendant(openStruct)));
+    }
+
+    private static List<Route> removeRoutes(List<Route> routes, Predicate<Route> filter) {
+        List<Route> removed = routes.stream().filter(filter).toList();
+        routes.removeAll(removed);
+        return removed;
+    }
+
+    /** Returns the failure for a list or map that has no column here, if the mapping of a nested column leads into its items. */
+    public @Nullable InvalidValueException findItemMappingFailure() {
+        for (Route route : routes) {
+            if (!route.parent.isRoot()) {
+                return route.createUnreachableFailure();
+            }
+        }
+        return null;
+    }
+
     /** Returns the failure for a value without a column. {@code remedy} tells how it can get one. */
     public InvalidValueException createUnknownFieldFailure(Optional<String> remedy) {
+        if (failure != null) {
+            return failure;
+        }
         return new InvalidValueException(
                 DeadLetterReason.UNKNOWN_FIELD,
                 (parent == null ? "record" : parent.describeField()) + ": the table has no field "

@@ -10,6 +10,7 @@ import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,9 @@ final class ColumnFacts {
 
     /** The Avro records of the topic that have filled a struct. */
     private static final String OWNERS = "#owners";
+
+    /** The branch of a union that has filled a column {@code COLUMN_as_TYPE}. Its meaning is the id of the union's own column. */
+    private static final String BRANCHES = "#branches";
 
     /** The meaning of an owner that shares a struct only while it fills no column of a primary owner. */
     private static final String SECONDARY = "secondary";
@@ -44,6 +48,8 @@ final class ColumnFacts {
     private final SetMultimap<String, Integer> idsByName = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> ownersById = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> secondaryOwnersById = LinkedHashMultimap.create();
+    private final SetMultimap<Integer, FieldIdentity> branchesById = LinkedHashMultimap.create();
+    private final Set<Integer> idsFilledByFields = new HashSet<>();
     private final Map<Integer, FieldIdentity> unitsById = new HashMap<>();
     private final Map<Integer, FieldIdentity> ownUnitsById = new HashMap<>();
 
@@ -67,6 +73,9 @@ final class ColumnFacts {
                 }
             } else if (entryTopic.equals(topic) && entry.structName().equals(NAMES)) {
                 idsByName.put(entry.name(), entry.number());
+                idsFilledByFields.add(entry.number());
+            } else if (entryTopic.equals(topic) && entry.structName().equals(BRANCHES)) {
+                branchesById.put(entry.number(), entry);
             } else if (entryTopic.equals(topic) && entry.structName().equals(OWNERS)) {
                 (entry.meaning().equals(SECONDARY) ? secondaryOwnersById : ownersById)
                         .put(entry.number(), entry.name());
@@ -97,6 +106,27 @@ final class ColumnFacts {
         return idsByName.entries().stream()
                 .anyMatch(entry ->
                         entry.getValue() == column.id && !entry.getKey().equals(name));
+    }
+
+    boolean isFilledByField(Field column) {
+        return idsFilledByFields.contains(column.id);
+    }
+
+    /** Returns the ids of the columns of the unions whose branches have filled {@code sibling}. */
+    List<Integer> listUnionColumnIds(Field sibling) {
+        return branchesById.get(sibling.id).stream()
+                .map(entry -> Ints.tryParse(entry.meaning()))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns the columns of {@code struct} that the branch {@code name} of the union in {@code unionColumn} has filled. */
+    List<Field> listBranchColumns(Field struct, Field unionColumn, String name) {
+        return branchesById.values().stream()
+                .filter(entry -> entry.name().equals(name) && entry.meaning().equals(Integer.toString(unionColumn.id)))
+                .map(entry -> struct.findChild(entry.number()))
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     boolean isOwner(Field struct, Struct record) {
@@ -152,6 +182,11 @@ final class ColumnFacts {
 
     Optional<FieldIdentity> createNameEntry(Field column) {
         return createEntry(NAMES, column, column.name, "");
+    }
+
+    Optional<FieldIdentity> createBranchEntry(Field sibling, Field unionColumn, String name) {
+        return createEntry(BRANCHES, sibling, name, Integer.toString(unionColumn.id))
+                .filter(entry -> unionColumn.id <= lastCommittedId);
     }
 
     Optional<FieldIdentity> createOwnerEntry(Field struct, Struct record, boolean isSecondary) {

@@ -76,6 +76,7 @@ final class ColumnMatcher {
     Field findColumn(Member field) throws InvalidValueException {
         Field column = field.number() == 0 ? findByAliases(field) : findByNumber(field);
         if (column != null) {
+            checkNotBranchColumn(field, column);
             checkNumberNotReused(field, column);
             known.checkMeaning(sourcePath, field, column, false);
         }
@@ -122,6 +123,14 @@ final class ColumnMatcher {
                 && named.type.isPrimitiveType()
                 && known.struct.findProperty(column.name) == null
                 && !columnFacts.hasOtherName(named, name);
+    }
+
+    private void checkNotBranchColumn(Member field, Field column) throws InvalidValueException {
+        if (!columnFacts.listUnionColumnIds(column).isEmpty() && !columnFacts.isFilledByField(column)) {
+            throw createFailure(
+                    "field %s names column %s, which a branch of another field fills; decide with source.mapping: NEW_COLUMN: %s%1$s, or %s"
+                            .formatted(field.name(), column.getPath(), origin, formatMapping(column, field)));
+        }
     }
 
     /** Throws unless the history of the field's number shows that its other names were those of the same field. */

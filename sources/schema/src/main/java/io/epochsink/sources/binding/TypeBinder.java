@@ -18,6 +18,8 @@ import io.epochsink.writer.record.Target;
 import io.epochsink.writer.record.Target.Route;
 import io.epochsink.writer.record.ValueConverter;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +60,16 @@ final class TypeBinder {
     /** Of the field that is being bound. */
     private Supplier<KnownFields.TypeHistory> fieldHistory = () -> new KnownFields.TypeHistory(false, false);
 
+    /** Of the field that is being bound. */
+    private SiblingColumns siblings;
+
     TypeBinder(TableColumns table, TopicFields topic, Set<Field> mappedColumns, boolean addsColumns) {
         this.table = table;
         this.topic = topic;
         this.mappedColumns = mappedColumns;
         this.addsColumns = addsColumns;
         edit = new SchemaEdit(table, topic.topic);
+        siblings = new SiblingColumns(table.names, topic.columns, mappedColumns, enclosingStructs, List.of(), Set.of());
     }
 
     /** Returns whether a field has no column of exactly its name, so that a new column could change the binding. */
@@ -74,7 +81,10 @@ final class TypeBinder {
         List<Binding> bindings = new ArrayList<>();
         for (Target part : target.splitByColumn()) {
             try {
-                bindings.add(bindOneColumn(type, part));
+                bindings.add(
+                        type instanceof Union union
+                                ? bindUnion(union, part, target.routes())
+                                : bindOneColumn(type, part));
             } catch (InvalidValueException ambiguity) {
                 hasInexactName = true;
                 bindings.add(new Binding.NoColumn(part.path(), ambiguity));
@@ -85,15 +95,17 @@ final class TypeBinder {
 
     private Binding bindOneColumn(SourceType type, Target target) throws InvalidValueException {
         Field column = target.column();
-        if (type instanceof Union union) {
-            return bindUnion(union, target);
-        }
         if (type instanceof Struct struct
                 && (column == null ? !target.routes().isEmpty() : column.kind == FieldKind.STRUCT)) {
             return wrapInStruct(column, bindFields(struct, target));
         }
         if (column == null) {
             hasInexactName = true;
+            InvalidValueException mappingFailure =
+                    type.findItemType().isPresent() ? target.findItemMappingFailure() : null;
+            if (mappingFailure != null) {
+                return new Binding.NoColumn(target.path(), mappingFailure);
+            }
             unplacedCount += target.ignoresUnknown() ? 0 : 1;
             return new Binding.NoColumn(
                     target.path(), target.ignoresUnknown() ? null : target.createUnknownFieldFailure(Optional.empty()));
@@ -143,11 +155,18 @@ final class TypeBinder {
                 && !struct.getName().isEmpty()
                 && !struct.getFields().isEmpty()) {
             Member member = new Member("as_" + struct.getSimpleName(), struct);
+            Field sibling = siblings.findColumn(
+                    Stream.of(List.of(struct.getName()), struct.getAliases(), replacedMessages)
+                            .flatMap(Collection::stream)
+                            .map(name -> "as_" + name.substring(name.lastIndexOf('.') + 1))
+                            .toList(),
+                    target,
+                    column);
             if (showsPresence(struct, column)) {
-                return new Binding.Copies(List.of(whole, bindSibling(member, target, column)));
+                return new Binding.Copies(List.of(whole, bindSibling(member, target, column, sibling)));
             }
-            return findSibling(member, target, column) != null
-                    ? bindSibling(member, target, column)
+            return sibling != null
+                    ? bindSibling(member, target, column, sibling)
                     : new Binding.NoColumn(
                             target.path(),
                             ValueConverter.createMismatch(column, "the record or message " + struct.getName()));
@@ -212,6 +231,10 @@ final class TypeBinder {
                 .toList());
         List<Binding> bindings = new ArrayList<>();
         enclosingStructs.add(struct);
+        SiblingColumns outerSiblings = siblings;
+        Set<Integer> filledColumnIds = Stream.concat(columnsByName.values().stream(), mappedColumns.stream())
+                .map(column -> column.id)
+                .collect(Collectors.toSet());
         for (Member field : struct.getFields()) {
             Field column = columnsByName.get(field.name());
             hasInexactName |= column == null || !column.name.equals(field.name());
@@ -223,15 +246,26 @@ final class TypeBinder {
             }
             replacedMessages = known.listMeanings(field);
             fieldHistory = () -> known.getTypeHistory(field);
+            List<String> otherNames = listOtherNames(field, known);
+            siblings = new SiblingColumns(
+                    table.names,
+                    topic.columns,
+                    mappedColumns,
+                    enclosingStructs,
+                    otherNames.stream()
+                            .filter(name -> struct.findProperty(name) == null)
+                            .toList(),
+                    filledColumnIds);
             Target fieldTarget =
                     target.enterField(field.name(), column, route -> field.equals(fieldsByRoute.get(route)));
-            Binding binding = wasDropped(field, known, fieldTarget)
+            Binding binding = wasDropped(otherNames, fieldTarget)
                     ? bindValue(field.type(), fieldTarget)
                     : bindMember(field, fieldTarget);
             InvalidValueException nullFailure = resolved.findDeleteEventFailure(field.name());
             bindings.add(nullFailure == null ? binding : new Binding.NotNull(binding, nullFailure));
         }
         replacedMessages = ownReplacedMessages;
+        siblings = outerSiblings;
         enclosingStructs.remove(enclosingStructs.size() - 1);
         return new Binding.Fields(bindings);
     }
@@ -268,13 +302,16 @@ final class TypeBinder {
         return columnsByName;
     }
 
-    /** A dropped column does not return under another name of its field. */
-    private boolean wasDropped(Member field, KnownFields known, Target target) {
-        Field struct = target.parent();
+    private static List<String> listOtherNames(Member field, KnownFields known) {
         Set<String> names = field.number() == 0 ? known.listOtherNames(field.name()) : known.listNames(field.number());
+        return names.stream().filter(name -> !name.equals(field.name())).toList();
+    }
+
+    /** A dropped column does not return under another name of its field. */
+    private boolean wasDropped(List<String> otherNames, Target target) {
+        Field struct = target.parent();
         return struct != null
-                && names.stream()
-                        .filter(name -> !name.equals(field.name()))
+                && otherNames.stream()
                         .map(name -> table.names.findFormerId(struct, name))
                         .anyMatch(id -> id != null && id >= 0 && struct.findChild(id) == null);
     }
@@ -293,10 +330,14 @@ final class TypeBinder {
         return binding;
     }
 
-    private Binding bindUnion(Union union, Target target) throws InvalidValueException {
+    /** {@code valueRoutes} also has the routes of the value's other targets. */
+    private Binding bindUnion(Union union, Target target, List<Route> valueRoutes) throws InvalidValueException {
         Field column = target.column();
         Field struct = target.findStruct();
-        Map<String, Field> memberColumns = matchMemberColumns(union.members(), target);
+        KnownFields known = topic.getKnownFields(union.members());
+        Map<String, Field> memberColumns = matchMemberColumns(known, target);
+        Map<Member, Field> siblingsByMember =
+                column == null || struct != null ? Map.of() : matchSiblings(known, target, column);
         List<Member> unmatched = union.members().getFields().stream()
                 .filter(member -> !memberColumns.containsKey(member.name()))
                 .toList();
@@ -314,16 +355,16 @@ final class TypeBinder {
         }
         List<Binding> branches = new ArrayList<>();
         for (Member member : union.members().getFields()) {
-            Target branch = target.withRoutes(listRoutesOfBranch(union, member, target));
+            Target branch = target.withRoutes(listRoutesOfBranch(union, member, target, memberColumns));
             Field memberColumn = memberColumns.get(member.name());
+            Field sibling = siblingsByMember.get(member);
             if (!member.aliases().isEmpty()) {
                 identities.add(new FieldIdentity(Struct.UNION_NAME, member, null));
             }
             if (struct != null && owners.conflicting().contains(member)) {
                 branches.add(refuseSharedColumns(
                         member, target, struct, ownership.listSharedColumns(member, unmatched, struct)));
-            } else if (column == null
-                    || (owners.contains(member) && (struct != null || findSibling(member, target, column) == null))) {
+            } else if (column == null || (owners.contains(member) && sibling == null)) {
                 branches.add(bindValue(member.type(), branch));
             } else if (struct != null
                     && memberColumn == null
@@ -336,8 +377,14 @@ final class TypeBinder {
             } else if (struct != null) {
                 branches.add(wrapInStruct(
                         struct, bindMember(member, branch.withColumn(struct, member.name(), memberColumn))));
+            } else if (sibling != null && Collections.frequency(siblingsByMember.values(), sibling) > 1) {
+                branches.add(refuseSharedSibling(member, target, sibling));
+            } else if (sibling == null
+                    && valueRoutes.stream().anyMatch(route -> route.names().equals(List.of(member.name())))) {
+                // The target of the branch's mapping saves it.
+                branches.add(new Binding.NoColumn(target.path(), null));
             } else {
-                branches.add(bindSibling(member, branch, column));
+                branches.add(bindSibling(member, branch, column, sibling));
             }
         }
         hasInexactName |= branches.size() > 1;
@@ -360,8 +407,8 @@ final class TypeBinder {
     }
 
     /** A branch that is widened keeps its column, unless the union has both widths. */
-    private Map<String, Field> matchMemberColumns(Struct members, Target target) throws InvalidValueException {
-        KnownFields known = topic.getKnownFields(members);
+    private Map<String, Field> matchMemberColumns(KnownFields known, Target target) throws InvalidValueException {
+        Struct members = known.struct;
         Map<String, Field> columns = new HashMap<>(matchColumns(known, target, Set.of()));
         Field struct = target.findStruct();
         for (Member member : members.getFields()) {
@@ -377,40 +424,67 @@ final class TypeBinder {
         return columns;
     }
 
-    /** A mapping names one member, or else applies to all. */
-    private static List<Route> listRoutesOfBranch(Union union, Member member, Target target) {
+    /** A mapping names one member, or fills the column of one, or else applies to all. */
+    private static List<Route> listRoutesOfBranch(
+            Union union, Member member, Target target, Map<String, Field> memberColumns) {
         return target.routes().stream()
+                .filter(route -> memberColumns.entrySet().stream()
+                        .allMatch(other -> other.getKey().equals(member.name())
+                                || !other.getValue().hasDescendant(route.column())))
                 .filter(route -> route.startsWith(member.name())
                         || union.members().findProperty(route.names().get(0)) == null)
                 .map(route -> route.startsWith(member.name()) ? route.dropFirstName() : route)
                 .toList();
     }
 
-    /** Binds a type that {@code column} cannot hold to the column {@code COLUMN_as_TYPE} beside it. */
-    private Binding bindSibling(Member member, Target target, Field column) throws InvalidValueException {
+    /** Returns the existing columns beside {@code column} of the members that have one, under their names in any version. */
+    private Map<Member, Field> matchSiblings(KnownFields known, Target target, Field column)
+            throws InvalidValueException {
+        Map<Member, Field> siblingsByMember = new HashMap<>();
+        for (Member member : known.struct.getFields()) {
+            Field sibling = siblings.findColumn(List.of(member.name()), target, column);
+            if (sibling == null) {
+                sibling = findSiblingOfOtherName(member, known, target, column);
+            }
+            if (sibling != null) {
+                siblingsByMember.put(member, sibling);
+            }
+        }
+        return siblingsByMember;
+    }
+
+    private @Nullable Field findSiblingOfOtherName(Member member, KnownFields known, Target target, Field column)
+            throws InvalidValueException {
+        List<String> otherNames = Stream.concat(
+                        known.listOtherNames(member.name()).stream(),
+                        Stream.ofNullable(OTHER_WIDTHS.get(member.name())))
+                .filter(name -> known.struct.findProperty(name) == null)
+                .toList();
+        Field sibling = siblings.findColumn(otherNames, target, column);
+        return sibling != null && UnionOwners.fitsColumn(member.type(), sibling) ? sibling : null;
+    }
+
+    /** Binds a type that {@code column} cannot hold to the column {@code COLUMN_as_TYPE} beside it, which is {@code sibling} or new. */
+    private Binding bindSibling(Member member, Target target, Field column, @Nullable Field sibling) {
         if (target.parent() == null) {
             return new Binding.NoColumn(
                     target.path(), new InvalidValueException(column, "an item has no column " + member.name()));
         }
+        if (sibling != null) {
+            topic.columns.createBranchEntry(sibling, column, member.name()).ifPresent(identities::add);
+        }
         String name = column.name + "_" + member.name();
-        return bindMember(
-                new Member(name, member.type()),
-                target.withColumn(target.parent(), name, findSibling(member, target, column)));
+        return bindMember(new Member(name, member.type()), target.withColumn(target.parent(), name, sibling));
     }
 
-    /** After the column is renamed, the sibling still starts with the field's name. */
-    private @Nullable Field findSibling(Member member, Target target, Field column) throws InvalidValueException {
-        Field parent = target.parent();
-        for (String prefix : List.of(column.name, target.name())) {
-            String name = prefix + "_" + member.name();
-            Field sibling = parent == null ? null : table.names.findColumn(parent, name);
-            if (sibling != null
-                    && !mappedColumns.contains(sibling)
-                    && enclosingStructs.stream().allMatch(struct -> struct.findProperty(name) == null)) {
-                return sibling;
-            }
-        }
-        return null;
+    private static Binding refuseSharedSibling(Member member, Target target, Field sibling) {
+        return new Binding.NoColumn(
+                target.path(),
+                new InvalidValueException(
+                        DeadLetterReason.AMBIGUOUS_FIELD,
+                        sibling,
+                        "several branches of the union could fill it; choose one with source.mapping, as in %s: value.%s.%s"
+                                .formatted(sibling.getPath(), target.path(), member.name())));
     }
 
     private static Binding wrapInStruct(@Nullable Field struct, Binding content) {

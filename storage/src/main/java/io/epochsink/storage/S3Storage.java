@@ -1,5 +1,6 @@
 package io.epochsink.storage;
 
+import com.google.common.base.Strings;
 import com.google.common.collect.Iterators;
 import com.google.common.io.ByteStreams;
 import io.epochsink.storage.S3Gateways.Gateway;
@@ -209,7 +210,11 @@ final class S3Storage implements ObjectStorage {
                                                         .key()))
                         .iterator());
         Iterator<S3Object> objects = Iterators.concat(Iterators.transform(pages, page -> {
-            requireField(page.isTruncated(), "IsTruncated", "list", prefix);
+            if (requireField(page.isTruncated(), "IsTruncated", "list", prefix)) {
+                // The SDK takes a page without a token for the last one.
+                requireField(
+                        Strings.emptyToNull(page.nextContinuationToken()), "NextContinuationToken", "list", prefix);
+            }
             return page.contents().iterator();
         }));
         return new Iterator<>() {

@@ -71,6 +71,17 @@ class S3ResponsesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"''", "<NextContinuationToken/>"})
+    void truncatedListingWithoutATokenIsAnError(String token) {
+        String body = "<ListBucketResult><IsTruncated>true</IsTruncated>" + token + "</ListBucketResult>";
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(200, body, false))) {
+            assertThatThrownBy(() -> storage.listObjects(LOCATION).hasNext())
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContaining("NextContinuationToken");
+        }
+    }
+
+    @ParameterizedTest
     @CsvSource({"0, ''", "1, ''", "2, ''", "2, <html/>"})
     void status200OfAGatewayFailsAMultipartUpload(int failedRequestIndex, String body) {
         List<String> storeBodies = List.of(

@@ -1,6 +1,5 @@
 package io.epochsink.coordinator.table;
 
-import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.FileDetails;
@@ -11,6 +10,7 @@ import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableVersion;
@@ -218,7 +218,7 @@ final class SuccessorCheck {
 
     /** Otherwise one job's lost ledger would stop every other job of the table. */
     private CompletableFuture<JobPosition> skipLostLedger(String name, Throwable failure) {
-        if (Throwables.getRootCause(failure) instanceof InvalidJobException lost) {
+        if (Futures.unwrapError(failure) instanceof InvalidJobException lost) {
             LOG.warn(
                     "Table {}: cannot tell which records job {} has saved: {}", context.table, name, lost.getMessage());
             return CompletableFuture.completedFuture(NO_POSITION);

@@ -20,6 +20,7 @@ import io.epochsink.runtime.Alarm;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
+import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.SequenceNumber;
@@ -37,6 +38,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +86,7 @@ class RestoredJobTest {
     private final Map<String, JobPosition> positionsByUuid = new HashMap<>();
     private final List<JobUpdate> updates = new ArrayList<>();
     private final List<CommitIntent> intents = new ArrayList<>();
+    private @Nullable RuntimeException readError;
     private final CommitContext context = createContext();
     private final EpochPlanner planner = new EpochPlanner(context, (view, plan) -> {}, () -> false);
 
@@ -259,6 +262,21 @@ class RestoredJobTest {
         assertThat(getFailure()).isEmpty();
     }
 
+    @Test
+    void jobWaitsWhileTheRecordOfItsSuccessorIsTruncated() {
+        JobState job = addPreparedEpoch(saveJob("job", 0, 100));
+        saveJob("successor", 100, 200);
+        readError = new IllegalStateException("The job record is not JSON", new InvalidJobException("end of input"));
+
+        planJobs(job);
+        readError = null;
+        loop.advance(Duration.ofSeconds(2));
+        planJobs(job);
+
+        assertThat(intents).noneMatch(CommitIntent.Epochs.class::isInstance);
+        assertThat(getFailure()).contains(TAKEOVER_ERROR);
+    }
+
     /** The committer then knows that {@code job} is not restored state. */
     private void planOnOwnHead(JobState job) {
         context.builtRequests.recordRequest(new BuildResult.Built(new CommitRequest() {}, 1));
@@ -315,7 +333,9 @@ class RestoredJobTest {
                 Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "recordActivation" -> completedFuture(null);
                     case "readSavedPosition" ->
-                        completedFuture(positionsByUuid.get(((Watermark) arguments[2]).jobUuid()));
+                        readError != null
+                                ? CompletableFuture.failedFuture(readError)
+                                : completedFuture(positionsByUuid.get(((Watermark) arguments[2]).jobUuid()));
                     case "readPosition" -> completedFuture(positionsByUuid.get(((Watermark) arguments[0]).jobUuid()));
                     case "findMissingLedgerFile" -> completedFuture(Optional.empty());
                     case "getMaintenanceStore" ->

@@ -1,12 +1,13 @@
 package io.epochsink.table;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
@@ -17,6 +18,7 @@ import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.PageVerifier;
 import io.epochsink.table.api.RewriteExecutor;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -27,6 +29,7 @@ import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
+import io.epochsink.table.ledger.BranchEndReader;
 import io.epochsink.table.ledger.ClusterRecords;
 import io.epochsink.table.ledger.EpochWriter;
 import io.epochsink.table.ledger.JobRecord;
@@ -38,8 +41,10 @@ import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.migration.JobRecordMigration;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -47,6 +52,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,6 +66,8 @@ import org.slf4j.LoggerFactory;
 public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(IcebergWarehouse.class);
 
+    private record OffsetSearch(String table, String job, Set<SliceKey> slices) {}
+
     private final CatalogClient catalog;
     private final ObjectStorage storage;
 
@@ -72,6 +80,11 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final PageVerifier pageVerifier;
     private final StoreVerifier storeVerifier;
     private final JobRecordCache jobRecords = new JobRecordCache();
+
+    /** The progress of each failed {@link #readLostOffsets}, until its caller repeats it. */
+    private final Cache<OffsetSearch, BranchEndReader> failedSearches =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(10)).build();
+
     private final String probeFileName = new StagedFileNames(RoundId.getDefaultInstance(), 0, 0)
             .createName(ThreadLocalRandom.current().nextLong());
 
@@ -261,18 +274,33 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<List<Slice>> readLostOffsets(String table, String job, boolean includesEarlierTable) {
-        return calls.submitCall(() -> {
-            ObjectStorage tableStorage = getTableResources(table).storage();
-            TableClient client = new TableClient(catalog, tableStorage, table);
-            if (!(client.loadTable() instanceof LoadedTable view)) {
-                return List.of();
-            }
-            JobRecordMigration migration =
-                    new JobRecordMigration(client.openJobRecords(view, calls), view, catalog.getId());
-            RecordedJobs jobs = new RecordedJobs(migration.readRecords().values(), catalog.getId());
-            return new LostOffsetReader(tableStorage, view, jobs).readLostOffsets(job, includesEarlierTable);
-        });
+    public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
+            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
+        OffsetSearch search = new OffsetSearch(table, job, slices);
+        BranchEndReader branchEnds = Objects.requireNonNullElseGet(
+                failedSearches.asMap().remove(search), () -> new BranchEndReader(calls, slices));
+        AtomicBoolean isFinished = new AtomicBoolean();
+        return calls.<Map<SliceKey, Long>>submitCall(() -> {
+                    TableClient client =
+                            new TableClient(catalog, getTableResources(table).storage(), table);
+                    if (!(client.loadTable() instanceof LoadedTable view)) {
+                        return Map.of();
+                    }
+                    JobRecordStore store = client.openJobRecords(view, calls);
+                    RecordedJobs jobs = new RecordedJobs(
+                            new JobRecordMigration(store, view, catalog.getId())
+                                    .readRecords()
+                                    .values(),
+                            catalog.getId());
+                    return new LostOffsetReader(store, view, slices, branchEnds, isFinished::get)
+                            .readLostOffsets(jobs, job, includesEarlierTable);
+                })
+                .whenComplete((offsets, error) -> {
+                    isFinished.set(true);
+                    if (error != null) {
+                        failedSearches.put(search, branchEnds);
+                    }
+                });
     }
 
     @Override

@@ -1,116 +1,153 @@
 package io.epochsink.table;
 
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Streams;
-import com.google.protobuf.ByteString;
-import io.epochsink.protocol.v1.Slice;
-import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StorageErrors;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.BranchEndReader;
 import io.epochsink.table.ledger.JobRecord;
+import io.epochsink.table.ledger.JobRecord.SavedPosition;
 import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.Ledger;
-import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.metadata.TableLocations;
-import io.epochsink.table.v1.LedgerEntry;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
- * Finds the offsets that jobs have read and the table lacks. A restore of the catalog takes the watermarks back, and leaves
- * the later ledger entries in storage. Methods block.
+ * Finds the offsets of a job's new slices that jobs have read and the table lacks. A restore of the catalog takes the watermarks
+ * back, and leaves the job records and the later ledger entries in storage. An instance serves one call, which blocks.
  */
-record LostOffsetReader(ObjectStorage storage, LoadedTable table, RecordedJobs jobs) {
-    /** The entries of {@code ledger} after {@code committedEpoch} are not in the table, nor are its abandoned branches. An entry alone may be of an epoch that was never committed. */
-    private record JobLedger(String job, Ledger ledger, long committedEpoch, boolean hasLostSavedEpochs) {}
+final class LostOffsetReader {
+    /** One job UUID. The table lacks its ledger's entries after {@code committedEpoch}, and its abandoned branches. */
+    private record JobHistory(Collection<JobRecord> records, long committedEpoch) {
+        JobRecord.Identity getIdentity() {
+            return records.iterator().next().identity();
+        }
+    }
+
+    /** Offsets that {@code job} has read. */
+    private record Range(String job, List<String> repeatsInputOf, SliceKey key, long start, long end) {}
+
+    private final JobRecordStore store;
+    private final LoadedTable table;
+    private final Set<SliceKey> slices;
+    private final BranchEndReader branchEnds;
+    private final BooleanSupplier isCancelled;
+
+    /** The ranges of {@link #slices} up to each job's watermark. It is read only if a job has read one of them. */
+    private final Map<String, List<Range>> savedRangesByJob = new ConcurrentHashMap<>();
+
+    private final Map<String, InvalidJobException> positionErrorsByJob = new ConcurrentHashMap<>();
+
+    LostOffsetReader(
+            JobRecordStore store,
+            LoadedTable table,
+            Set<SliceKey> slices,
+            BranchEndReader branchEnds,
+            BooleanSupplier isCancelled) {
+        this.store = store;
+        this.table = table;
+        this.slices = slices;
+        this.branchEnds = branchEnds;
+        this.isCancelled = isCancelled;
+    }
 
     /** See {@link io.epochsink.table.api.Warehouse#readLostOffsets}. */
-    List<Slice> readLostOffsets(String job, boolean includesEarlierTable) {
-        List<JobLedger> ledgers = new ArrayList<>(listOwnLedgers());
+    Map<SliceKey, Long> readLostOffsets(RecordedJobs jobs, String job, boolean includesEarlierTable) {
+        List<JobHistory> own = new ArrayList<>();
+        List<JobHistory> others = new ArrayList<>();
+        listHistories(jobs).forEach(history -> (history.getIdentity().job().equals(job) ? own : others).add(history));
+        List<Range> ownRanges = new ArrayList<>(readAllRanges(own));
         if (includesEarlierTable
                 && table.findWatermark(job)
                         .filter(watermark -> watermark.epoch() > 0)
                         .isEmpty()) {
-            findLedgerOfEarlierTable(job).ifPresent(ledgers::add);
+            ownRanges.addAll(readRangesOfEarlierTable(jobs, job));
         }
-        Map<Slice, Long> offsets = new HashMap<>();
         // The job's own start counts even if it had saved no record, because later ones may have arrived since.
-        ledgers.stream()
-                .filter(ledger -> ledger.job().equals(job))
-                .flatMap(ledger -> listLostRanges(ledger).stream())
-                .forEach(range -> offsets.merge(range.key(), range.start(), Math::min));
-        listUnclaimedRanges(ledgers, job).forEach(range -> offsets.merge(range.key(), range.start(), Math::min));
+        List<Range> lost = new ArrayList<>(removeSavedOffsets(ownRanges));
+        lost.removeIf(range -> savedRangesByJob.getOrDefault(job, List.of()).stream()
+                .anyMatch(saved -> saved.key().equals(range.key()) && saved.end() >= range.end()));
+
+        // Another job's ledger entry may be of an epoch that was never committed. Its record proves a loss.
+        List<Range> recorded = new ArrayList<>(
+                others.stream().flatMap(this::streamRecordedRanges).toList());
+        recorded.addAll(readAllRanges(
+                others.stream().filter(LostOffsetReader::lacksRecordedRanges).toList()));
+        List<Range> unclaimed = removeSavedOffsets(recorded);
+        // The empty ranges complete the offsets for start_from, and are no loss by themselves.
+        if (unclaimed.stream().anyMatch(range -> range.start() < range.end())) {
+            lost.addAll(unclaimed);
+        }
+
+        Map<SliceKey, Long> offsets = new HashMap<>();
+        lost.forEach(range -> offsets.merge(range.key(), range.start(), Math::min));
         if (!offsets.isEmpty()) {
             // The job may have taken over from one of these.
-            ledgers.stream()
-                    .filter(ledger -> !ledger.job().equals(job))
-                    .flatMap(ledger -> listLostRanges(ledger).stream())
+            removeSavedOffsets(readAllRanges(others)).stream()
                     .filter(range -> range.start() < range.end())
                     .forEach(range ->
                             offsets.computeIfPresent(range.key(), (key, offset) -> Math.min(offset, range.start())));
         }
-        return offsets.entrySet().stream()
-                .map(entry -> entry.getKey().toBuilder()
-                        .setStartOffset(entry.getValue())
-                        .build())
-                .toList();
+        return offsets;
     }
 
-    /** {@code key} has only a name and an identity. */
-    private record Range(Slice key, long start, long end) {}
-
-    /** Returns the lost ranges of deleted jobs other than {@code job}, of the slices in which no other job has saved a later offset. */
-    private List<Range> listUnclaimedRanges(List<JobLedger> ledgers, String job) {
-        List<Range> lost = ledgers.stream()
-                .filter(ledger -> !ledger.job().equals(job) && ledger.hasLostSavedEpochs())
-                .flatMap(ledger -> listLostRanges(ledger).stream())
-                .toList();
-        if (lost.isEmpty()) {
-            return lost;
-        }
-        Map<Slice, Long> savedOffsets = new HashMap<>();
-        table.getWatermarks().keySet().stream()
-                .flatMap(other -> readSavedRanges(other).stream())
-                .forEach(range -> savedOffsets.merge(range.key(), range.end(), Math::max));
-        List<Range> unclaimed = lost.stream()
-                .filter(range -> savedOffsets.getOrDefault(range.key(), 0L) <= range.start())
-                .toList();
-        // The empty ranges complete the offsets for start_from, and are no loss by themselves.
-        return unclaimed.stream().anyMatch(range -> range.start() < range.end()) ? unclaimed : List.of();
-    }
-
-    /** Omits a job whose watermark an operator has removed, so that the table has its epochs. */
-    private List<JobLedger> listOwnLedgers() {
+    /** Omits a job whose watermark an operator has removed, so that the table has its epochs, and the lost jobs that it replaced. */
+    private List<JobHistory> listHistories(RecordedJobs jobs) {
         Predicate<String> isRegistered = RegisteredJobs.readFrom(table.getMetadata());
-        List<JobLedger> ledgers = new ArrayList<>();
-        Multimaps.index(jobs.listOwnRecords(table), JobRecord::jobUuid).asMap().forEach((uuid, records) -> {
-            JobRecord last = Collections.max(
-                    records, Comparator.comparingLong(record -> record.saved().epoch()));
-            JobWatermark watermark = table.getWatermarks().get(last.job());
-            if (watermark != null && watermark.jobUuid().equals(uuid)) {
-                ledgers.add(openLedger(last, watermark.epoch()));
-            } else if (!isRegistered.test(uuid)) {
-                ledgers.add(openLedger(last, 0));
+        List<JobRecord> records = jobs.listOwnRecords(table);
+        Map<String, Long> removedGenerationsByJob = new HashMap<>();
+        records.stream()
+                .filter(record -> findWatermark(record).isEmpty() && isRegistered.test(record.jobUuid()))
+                .forEach(record -> removedGenerationsByJob.merge(record.job(), record.generation(), Math::max));
+        List<JobHistory> histories = new ArrayList<>();
+        for (Collection<JobRecord> history :
+                Multimaps.index(records, JobRecord::jobUuid).asMap().values()) {
+            JobRecord record = history.iterator().next();
+            Optional<JobWatermark> watermark = findWatermark(record);
+            if (watermark.isPresent()) {
+                histories.add(new JobHistory(history, watermark.get().epoch()));
+            } else if (!isRegistered.test(record.jobUuid())
+                    && record.generation() >= removedGenerationsByJob.getOrDefault(record.job(), Long.MIN_VALUE)) {
+                histories.add(new JobHistory(history, 0));
             }
-        });
-        return ledgers;
+        }
+        return histories;
+    }
+
+    private Optional<JobWatermark> findWatermark(JobRecord record) {
+        return Optional.ofNullable(table.getWatermarks().get(record.job()))
+                .filter(watermark -> watermark.jobUuid().equals(record.jobUuid()));
+    }
+
+    /** Returns whether a record proves lost epochs, and only the ledger has their offsets. */
+    private static boolean lacksRecordedRanges(JobHistory history) {
+        return history.records().stream()
+                .map(JobRecord::saved)
+                .anyMatch(saved -> saved.epoch() > history.committedEpoch()
+                        && saved.digest().isEmpty());
     }
 
     /** A restore to before the creation of that table looks like its drop. */
-    private Optional<JobLedger> findLedgerOfEarlierTable(String job) {
-        return findLastLedger(jobs.records(), job).or(() -> findLastLedger(readDefaultLocation(job), job));
+    private List<Range> readRangesOfEarlierTable(RecordedJobs jobs, String job) {
+        List<Range> ranges = readRangesOfLastJob(jobs.records(), job);
+        return ranges.isEmpty() ? readRangesOfLastJob(readDefaultLocation(job), job) : ranges;
     }
 
     /** Returns the records of {@code job} from before its table name got a state location. */
@@ -118,7 +155,7 @@ record LostOffsetReader(ObjectStorage storage, LoadedTable table, RecordedJobs j
         try {
             return TableLocations.findDefaultLedgerRoot(table.getMetadata().location())
                     .filter(root -> !root.equals(TableLocations.getLedgerRoot(table.getLocations())))
-                    .map(root -> JobRecordStore.open(storage, root, table.getName(), Runnable::run)
+                    .map(root -> JobRecordStore.open(store.storage(), root, table.getName(), Runnable::run)
                             .readRecords(job))
                     .orElse(List.of());
         } catch (UncheckedIOException error) {
@@ -131,63 +168,83 @@ record LostOffsetReader(ObjectStorage storage, LoadedTable table, RecordedJobs j
         }
     }
 
-    private Optional<JobLedger> findLastLedger(Collection<JobRecord> records, String job) {
+    private List<Range> readRangesOfLastJob(Collection<JobRecord> records, String job) {
         return records.stream()
                 .filter(record -> record.job().equals(job)
                         && !record.identity()
                                 .tableUuid()
                                 .equals(table.getMetadata().uuid()))
                 .sorted(Comparator.comparingLong(JobRecord::generation).reversed())
-                .map(record -> openLedger(record, 0))
-                .filter(ledger -> !listLostRanges(ledger).isEmpty())
-                .findFirst();
+                .map(record -> readAllRanges(List.of(new JobHistory(List.of(record), 0))))
+                .filter(ranges -> !ranges.isEmpty())
+                .findFirst()
+                .orElse(List.of());
     }
 
-    private JobLedger openLedger(JobRecord record, long committedEpoch) {
-        return new JobLedger(
-                record.job(),
-                new Ledger(storage, record.identity().ledgerDirectory()),
-                committedEpoch,
-                record.saved().epoch() > committedEpoch);
+    /** Returns the ranges in the records, and at the ends of the ledgers' uncommitted and abandoned branches. */
+    private List<Range> readAllRanges(List<JobHistory> histories) {
+        Queue<Range> ranges = new ConcurrentLinkedQueue<>();
+        store.runInParallel(histories, history -> {
+            streamRecordedRanges(history).forEach(ranges::add);
+            Ledger ledger = new Ledger(store.storage(), history.getIdentity().ledgerDirectory());
+            branchEnds.readBranchEnds(ledger, history.committedEpoch(), isCancelled).stream()
+                    .flatMap(position -> streamRanges(history.getIdentity().job(), position))
+                    .forEach(ranges::add);
+        });
+        return ranges.stream().distinct().toList();
     }
 
-    private List<Range> listLostRanges(JobLedger ledger) {
-        List<LedgerEntry> entries = ledger.ledger().readBranchEnds(ledger.committedEpoch());
-        if (entries.isEmpty()) {
-            return List.of();
+    private Stream<Range> streamRecordedRanges(JobHistory history) {
+        return history.records().stream().flatMap(record -> streamRanges(record.job(), record.saved()));
+    }
+
+    private Stream<Range> streamRanges(String job, SavedPosition position) {
+        return position.selectSlices(slices).ranges().stream()
+                .map(range -> new Range(
+                        job, position.repeatsInputOf(), range.toKey(), range.startOffset(), range.endOffset()));
+    }
+
+    /**
+     * Starts each range after the last offset that the table has, from the same job or from one that has taken over its input.
+     * Omits a range that ends before that offset.
+     */
+    private List<Range> removeSavedOffsets(List<Range> ranges) {
+        if (ranges.isEmpty()) {
+            return ranges;
         }
-        Map<Slice, Long> savedOffsets = new HashMap<>();
-        readSavedRanges(ledger.job()).forEach(range -> savedOffsets.put(range.key(), range.end()));
-        List<Range> lost = new ArrayList<>();
-        for (LedgerEntry entry : entries) {
-            for (Range range : listRanges(PositionReader.toPosition(entry, ByteString.EMPTY))) {
-                Long savedOffset = savedOffsets.get(range.key());
-                if (savedOffset == null) {
-                    lost.add(range);
-                } else if (savedOffset < range.end() || entry.getEpoch() > ledger.committedEpoch()) {
-                    lost.add(new Range(range.key(), savedOffset, range.end()));
-                }
+        store.runInParallel(table.getWatermarks().keySet(), this::readSavedRanges);
+        var savedBySlice = Multimaps.index(
+                savedRangesByJob.values().stream().flatMap(List::stream).iterator(), Range::key);
+        List<Range> remaining = new ArrayList<>();
+        for (Range range : ranges) {
+            InvalidJobException error = positionErrorsByJob.get(range.job());
+            if (error != null) {
+                throw error;
+            }
+            long start = savedBySlice.get(range.key()).stream()
+                    .filter(saved -> saved.job().equals(range.job())
+                            || (saved.start() < saved.end()
+                                    && !saved.repeatsInputOf().contains(range.job())
+                                    && !range.repeatsInputOf().contains(saved.job())))
+                    .mapToLong(Range::end)
+                    .reduce(range.start(), Math::max);
+            if (start <= range.end()) {
+                remaining.add(new Range(range.job(), range.repeatsInputOf(), range.key(), start, range.end()));
             }
         }
-        return lost;
+        return remaining;
     }
 
-    private List<Range> readSavedRanges(String job) {
-        try {
-            return table.findWatermark(job)
-                    .map(watermark -> listRanges(PositionReader.readIntactPosition(storage, watermark)))
-                    .orElse(List.of());
-        } catch (InvalidJobException lostEntry) {
-            return List.of();
+    /** A lost ledger entry stops only the jobs that start a slice of its job. */
+    private void readSavedRanges(String job) {
+        if (!savedRangesByJob.containsKey(job) && !positionErrorsByJob.containsKey(job)) {
+            try {
+                SavedPosition position = SavedPosition.of(
+                        store.readSavedPosition(job, table.findWatermark(job).orElseThrow()));
+                savedRangesByJob.put(job, streamRanges(job, position).toList());
+            } catch (InvalidJobException lostEntry) {
+                positionErrorsByJob.put(job, lostEntry);
+            }
         }
-    }
-
-    private static List<Range> listRanges(JobPosition position) {
-        return Streams.zip(
-                        position.slices().stream(),
-                        position.checkpoint().getEndOffsetsList().stream(),
-                        (slice, end) ->
-                                new Range(slice.toBuilder().clearStartOffset().build(), slice.getStartOffset(), end))
-                .toList();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
@@ -11,13 +12,18 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.JobRecords;
+import io.epochsink.table.api.SliceKey;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.EpochWriter;
+import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -30,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The offsets that the ledger has and a restored table lacks. An epoch advances each of the two slices. */
 class LostOffsetReaderTest extends SimulatedTableTest {
     private static final long SUCCESSOR_START_OFFSET = 1_000;
+    private static final Set<SliceKey> SLICES = Set.of(new SliceKey("t-0", ""), new SliceKey("t-1", ""));
+    private static final Set<SliceKey> ADDED_SLICES = Set.of(new SliceKey("u-0", ""));
 
     @Test
     void restoreFromBeforeAJobLosesItsStartOffsets() {
@@ -102,7 +110,7 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(offsets).containsExactly(7L, 7L);
         assertThat(readLostOffsets("other")).isEmpty();
         assertThat(fixture.warehouse
-                        .readLostOffsets(TableFixture.TABLE, "parcels", false)
+                        .readLostOffsets(TableFixture.TABLE, "parcels", SLICES, false)
                         .join())
                 .isEmpty();
     }
@@ -344,6 +352,101 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
     }
 
+    @Test
+    void repairedCutoverLosesNothingForTheNextSuccessor() {
+        TestJob first = startJob();
+        commitEpoch(first, 0);
+        String backup = backUpTable();
+        commitEpoch(first, 0);
+        recordDeletion(first);
+        restoreTable(backup);
+        replaceCommitter();
+
+        commitFirstEpochFrom(fixture.startJob(committer, TestJob.createSpec("second")), 3);
+
+        assertThat(readLostOffsets("third")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', 6", "parcels, 3"})
+    void successorHasSavedLostOffsetsOnlyUpToItsEndAndUnlessItRepeatsTheInput(String repeatedJob, long expectedOffset) {
+        TestJob first = startJob();
+        commitEpoch(first, 0);
+        String backup = backUpTable();
+        commitEpoch(first, 0);
+        commitEpoch(first, 0);
+        recordDeletion(first);
+        restoreTable(backup);
+        replaceCommitter();
+
+        JobSpec second = TestJob.createSpec("second").toBuilder()
+                .addRepeatsInputOf(repeatedJob)
+                .build();
+        commitFirstEpochFrom(fixture.startJob(committer, second), 3);
+
+        assertThat(readLostOffsets("third")).containsExactly(expectedOffset, expectedOffset);
+    }
+
+    @Test
+    void deletedJobThatHasPassedItsLostEpochsStillLacksTheirOffsets() {
+        TestJob job = startJob();
+        commitEpoch(job, 0);
+        Checkpoint restored = job.getCheckpoint();
+        String backup = backUpTable();
+        commitEpoch(job, 0);
+        recordDeletion(job);
+        restoreTable(backup);
+        job.rewindTo(restored);
+
+        for (int count = 0; count < 2; count++) {
+            committer.commitBatch(job.toBatch(prepareEpoch(job, job.stageEpoch(0, false), 0)));
+        }
+
+        assertThat(readLostOffsets("renamed")).containsExactly(3L, 3L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recordOfALostJobOutlivesItsLedgerUntilTheWatermarkOfItsNameIsRemoved(boolean removesWatermark) {
+        fixture.startJob(committer, TestJob.createSpec("other"));
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        commitFirstEpochFrom(lost, 7);
+        recordDeletion(lost);
+        restoreTable(backup);
+        fixture.storage.deleteObjects(fixture.listObjects(getLedgerDirectory(lost)));
+
+        if (removesWatermark) {
+            commitFirstEpochFrom(startJob(), 7);
+            fixture.loadTable()
+                    .updateProperties()
+                    .remove("epochsink.watermark.parcels")
+                    .commit();
+        }
+
+        assertThat(readLostOffsets("renamed")).isEqualTo(removesWatermark ? List.of() : List.of(7L, 7L));
+    }
+
+    @Test
+    void addedTopicOfARunningJobSearchesNoOtherLedger() {
+        TestJob other = fixture.startJob(committer, TestJob.createSpec("other"));
+        other.prepareEpoch();
+        TestJob job = startJob();
+        commitEpoch(job, 0);
+        prepareEpoch(job, 0);
+        committer.store().readJobRecords(committer.loadTable(), true).join();
+        fixture.simulator.addFault(
+                Fault.error(Target.GET, 403).forSubstring(other.getState().getUuid()));
+
+        assertThat(readLostOffsets("parcels", ADDED_SLICES)).isEmpty();
+        assertThatThrownBy(() -> readLostOffsets("other", ADDED_SLICES))
+                .hasMessageContaining(other.getState().getUuid());
+    }
+
+    private static String getLedgerDirectory(TestJob job) {
+        return Ledger.parseState(job.getCheckpoint()).getDirectory();
+    }
+
     private void expireHistory() {
         fixture.loadTable()
                 .expireSnapshots()
@@ -353,10 +456,14 @@ class LostOffsetReaderTest extends SimulatedTableTest {
     }
 
     private void commitEpoch(TestJob job, long startOffset) {
-        committer.commitBatch(job.toBatch(prepareEpoch(job, startOffset)));
+        if (job.getCheckpoint().getEpoch() == 0) {
+            commitFirstEpochFrom(job, startOffset);
+        } else {
+            committer.commitBatch(job.toBatch(prepareEpoch(job, startOffset)));
+        }
     }
 
-    /** Unlike {@link #commitEpoch}, this also adds {@code startOffset} to the ranges, which {@link TestJob} starts at 0. */
+    /** Adds {@code startOffset} to the ranges, which {@link TestJob} starts at 0. */
     private void commitFirstEpochFrom(TestJob job, long startOffset) {
         CompletedEpoch epoch = job.stageEpoch(3, false);
         Checkpoint.Builder checkpoint = epoch.checkpoint().toBuilder();
@@ -382,24 +489,44 @@ class LostOffsetReaderTest extends SimulatedTableTest {
 
     private static CompletedEpoch addSlices(JobState.Builder state, CompletedEpoch epoch, long startOffset) {
         for (int index = 0; index < TestJob.WRITER_COUNT; index++) {
-            state.addSlices(Slice.newBuilder().setName("t-" + index).setStartOffset(startOffset));
+            // As with Kafka, each start offset above 0 has its own fingerprint.
+            state.addSlices(Slice.newBuilder()
+                    .setName("t-" + index)
+                    .setStartOffset(startOffset)
+                    .setStartFingerprint(startOffset));
         }
         return new CompletedEpoch(
                 state.build(), epoch.previous(), epoch.checkpoint(), epoch.closedAtUnixMillis(), epoch.reports());
     }
 
     private void recordDeletion(TestJob job) {
+        List<Slice> slices = PositionReader.readIntactPosition(
+                        fixture.storage,
+                        new Watermark(
+                                job.getState().getUuid(),
+                                job.getCheckpoint().getEpoch(),
+                                job.getCheckpoint().getDigest(),
+                                Ledger.getEntryLocation(job.getCheckpoint()),
+                                0,
+                                0))
+                .slices();
         fixture.warehouse
                 .recordDeletion(job.getState().toBuilder()
+                        .addAllSlices(slices)
                         .setCommitted(job.getCheckpoint())
                         .build())
                 .join();
     }
 
     private List<Long> readLostOffsets(String job) {
-        return fixture.warehouse.readLostOffsets(TableFixture.TABLE, job, true).join().stream()
-                .map(Slice::getStartOffset)
-                .toList();
+        return readLostOffsets(job, SLICES);
+    }
+
+    private List<Long> readLostOffsets(String job, Set<SliceKey> slices) {
+        return List.copyOf(fixture.warehouse
+                .readLostOffsets(TableFixture.TABLE, job, slices, true)
+                .join()
+                .values());
     }
 
     private String backUpTable() {

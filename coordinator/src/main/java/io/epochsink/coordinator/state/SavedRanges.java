@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.table.api.SliceKey;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -16,8 +17,6 @@ import java.util.Optional;
 
 /** The offsets of each slice that a job has saved. */
 public final class SavedRanges {
-    private record SliceKey(String name, String identity) {}
-
     private record OffsetRange(long start, long end) {}
 
     private final Map<SliceKey, OffsetRange> ranges = new LinkedHashMap<>();
@@ -30,10 +29,7 @@ public final class SavedRanges {
         this(slices, checkpoint);
         firstLinesHashes.forEach((index, hash) -> {
             if (index < slices.size() && hash != FileIdentities.SHORT_FILE_HASH) {
-                hashesBySlice.put(
-                        new SliceKey(
-                                slices.get(index).getName(), slices.get(index).getIdentity()),
-                        hash);
+                hashesBySlice.put(SliceKey.of(slices.get(index)), hash);
             }
         });
     }
@@ -46,9 +42,8 @@ public final class SavedRanges {
         Streams.forEachPair(
                 slices.stream(),
                 endOffsets.stream(),
-                (slice, endOffset) -> ranges.put(
-                        new SliceKey(slice.getName(), slice.getIdentity()),
-                        new OffsetRange(slice.getStartOffset(), endOffset)));
+                (slice, endOffset) ->
+                        ranges.put(SliceKey.of(slice), new OffsetRange(slice.getStartOffset(), endOffset)));
     }
 
     /** Returns the offsets that {@code job} will have saved if it is never deleted. */
@@ -88,7 +83,7 @@ public final class SavedRanges {
             if (later != null && Math.max(own.start, later.start) < Math.min(own.end, later.end)) {
                 if (comparesAfterPrefix
                         && FileIdentities.differAfterPrefix(
-                                entry.getKey().identity,
+                                entry.getKey().identity(),
                                 hashesBySlice.getOrDefault(entry.getKey(), 0L),
                                 other.hashesBySlice.getOrDefault(entry.getKey(), 0L))) {
                     continue;
@@ -102,7 +97,7 @@ public final class SavedRanges {
             if (later != null && later.end > Math.max(own.end, later.start) && error.isEmpty()) {
                 error = Optional.of(
                         "This job would continue %2$s at offset %3$d, but job %1$s has taken over at offset %4$d, so records would be saved twice. Delete this job with --retire, and use the name %1$s. To save them again, set repeats_input_of: [%1$s], and resume this job"
-                                .formatted(otherName, entry.getKey().name, own.end, later.start));
+                                .formatted(otherName, entry.getKey().name(), own.end, later.start));
             }
         }
         return error.filter(unused -> !job.getRepeatsInputOfList().contains(otherName));

@@ -16,6 +16,7 @@ import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.SliceKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +168,7 @@ class RepeatedInputTest {
         setDeletedJob(slice, 20);
         job.changeJob(state -> state.getCommittedBuilder().setEpoch(1));
 
-        job.lostOffsets.complete(List.of());
+        job.lostOffsets.complete(Map.of());
         job.loop.runDueTasks();
 
         assertThat(job.getJob().getSlicesList()).isEmpty();
@@ -221,12 +222,24 @@ class RepeatedInputTest {
     @ParameterizedTest
     @CsvSource({"id, 100, true", "id, 50, false", "id, 10, false", "recreated, 100, false"})
     void jobStopsIfItWouldSkipRecordsThatARestoreHasRemoved(String identity, long startOffset, boolean isSkipped) {
-        job.lostOffsets = CompletableFuture.completedFuture(List.of(createSlice("t-0", "id", 50)));
+        job.lostOffsets = CompletableFuture.completedFuture(Map.of(new SliceKey("t-0", "id"), 50L));
 
         addSlice(createSlice("t-0", identity, startOffset), Map.of());
 
         assertThat(job.getJob().getSlicesCount()).isEqualTo(isSkipped ? 0 : 1);
         assertThat(job.getJob().getFailure()).matches(isSkipped ? ".*start_from: \\{offsets: \\{t-0: 50}}.*" : "");
+    }
+
+    @Test
+    void sliceThatIsNamedDuringTheReadOfLostOffsetsIsChecked() {
+        job.lostOffsets = new CompletableFuture<>();
+        addSlice(createSlice("t-0", "id", 70), Map.of());
+        addSlice(createSlice("t-1", "id", 100), Map.of());
+
+        job.lostOffsets.complete(Map.of(new SliceKey("t-1", "id"), 50L));
+        addSlice(createSlice("t-1", "id", 100), Map.of());
+
+        assertThat(job.getJob().getFailure()).contains("start_from: {offsets: {t-0: 70, t-1: 50}}");
     }
 
     private void setDeletedJob(Slice slice, long endOffset) {

@@ -25,7 +25,6 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundStatus;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
@@ -34,11 +33,13 @@ import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.testing.ManualEventLoop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -151,7 +152,7 @@ public final class TestJob implements Warehouse {
     CompletableFuture<SortedMap<String, JobPosition>> positions = CompletableFuture.completedFuture(new TreeMap<>());
     private final boolean needsPageVerification;
     final CompletableFuture<Void> pageVerification = new CompletableFuture<>();
-    CompletableFuture<List<Slice>> lostOffsets = CompletableFuture.completedFuture(List.of());
+    CompletableFuture<Map<SliceKey, Long>> lostOffsets = CompletableFuture.completedFuture(Map.of());
     public final WriterProcess first = new WriterProcess("a");
     public final WriterProcess second = new WriterProcess("b");
     private ClusterState state = ClusterTransitions.INITIAL_STATE.toBuilder()
@@ -212,8 +213,9 @@ public final class TestJob implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<List<Slice>> readLostOffsets(String table, String job, boolean includesEarlierTable) {
-        return lostOffsets;
+    public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
+            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
+        return lostOffsets.thenApply(offsets -> Maps.filterKeys(offsets, slices::contains));
     }
 
     @Override

@@ -12,7 +12,6 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
@@ -24,6 +23,7 @@ import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -158,7 +158,8 @@ class AdoptionTest {
         }
 
         @Override
-        public CompletableFuture<List<Slice>> readLostOffsets(String table, String job, boolean includesEarlierTable) {
+        public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
+                String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
             throw new UnsupportedOperationException();
         }
 

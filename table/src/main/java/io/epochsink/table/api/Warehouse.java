@@ -4,11 +4,10 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -57,12 +56,14 @@ public interface Warehouse {
     CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs);
 
     /**
-     * Returns the slices of the epochs of {@code job} that are in the ledger and not in {@code table}, as after a restore of
-     * the catalog. Each start offset is the first that the table lacks of those which this or another job has read.
+     * Returns, for those of {@code slices} that {@code job} or a deleted job has read in epochs that {@code table} lacks, as after a
+     * restore of the catalog, the first offset that the table lacks of those which any job has read. A repetition of a failed call
+     * continues its work.
      *
      * @param includesEarlierTable whether the job's epochs in an earlier table with this name count, until it has saved one in this table
      */
-    CompletableFuture<List<Slice>> readLostOffsets(String table, String job, boolean includesEarlierTable);
+    CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
+            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable);
 
     /** Returns the size in bytes of the object at {@code location}, or empty if there is none. */
     CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location);

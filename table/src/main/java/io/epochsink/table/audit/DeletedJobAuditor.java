@@ -14,6 +14,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
@@ -43,8 +44,6 @@ import org.apache.iceberg.exceptions.NotFoundException;
 
 /** Finds the saved records of deleted and forgotten jobs that a restore of the catalog has removed. */
 final class DeletedJobAuditor {
-    private record SliceKey(String name, String identity) {}
-
     private record MissingOffsets(long firstLinesHash, RangeSet<Long> offsets) {}
 
     private DeletedJobAuditor() {}
@@ -189,7 +188,7 @@ final class DeletedJobAuditor {
                 return false;
             }
             missingOffsets.put(
-                    new SliceKey(range.name(), range.identity()),
+                    range.toKey(),
                     new MissingOffsets(
                             range.firstLinesHash(),
                             TreeRangeSet.create(List.of(Range.closedOpen(range.startOffset(), range.endOffset())))));
@@ -204,7 +203,7 @@ final class DeletedJobAuditor {
             }
             boolean sharesSlice = false;
             for (SavedRange range : listNonEmptyRanges(SavedPosition.of(position))) {
-                MissingOffsets missing = missingOffsets.get(new SliceKey(range.name(), range.identity()));
+                MissingOffsets missing = missingOffsets.get(range.toKey());
                 if (missing != null
                         && !FileIdentities.differAfterPrefix(
                                 range.identity(), missing.firstLinesHash, range.firstLinesHash())) {

@@ -1,6 +1,7 @@
 package io.epochsink.table.audit;
 
 import io.epochsink.protocol.FileIdentities;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
@@ -13,8 +14,6 @@ import java.util.regex.Pattern;
 /** Checks that no two jobs of a table have saved the same offsets of one Kafka partition or file. */
 final class RepeatedInputAuditor {
     private static final Pattern TOPIC_ID = Pattern.compile("[A-Za-z0-9_-]{22}");
-
-    private record SliceKey(String name, String identity) {}
 
     private record SavedRange(
             String job, List<String> repeatedJobs, long startOffset, long endOffset, long firstLinesHash) {}

@@ -8,9 +8,11 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.SliceKey;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -76,6 +78,13 @@ public record JobRecord(long generation, Identity identity, Event event) {
                     position.repeatsInputOf());
         }
 
+        public SavedPosition selectSlices(Set<SliceKey> slices) {
+            List<SavedRange> selected = ranges.stream()
+                    .filter(range -> slices.contains(range.toKey()))
+                    .toList();
+            return new SavedPosition(epoch, digest, recordCount, selected, repeatsInputOf);
+        }
+
         /** The result suffices to compare the input of two jobs, and not to continue one. */
         public JobPosition toPosition() {
             Map<Integer, Long> firstLinesHashes = new TreeMap<>();
@@ -97,6 +106,10 @@ public record JobRecord(long generation, Identity identity, Event event) {
 
     /** {@code firstLinesHash} is 0 if the slice has none. */
     public record SavedRange(String name, String identity, long startOffset, long endOffset, long firstLinesHash) {
+        public SliceKey toKey() {
+            return new SliceKey(name, identity);
+        }
+
         Slice toSlice() {
             return Slice.newBuilder()
                     .setName(name)

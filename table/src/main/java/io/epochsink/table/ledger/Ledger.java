@@ -2,7 +2,6 @@ package io.epochsink.table.ledger;
 
 import com.google.common.base.Strings;
 import com.google.common.collect.Streams;
-import com.google.common.collect.TreeMultiset;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -20,13 +19,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.PrimitiveIterator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.Deflater;
@@ -42,8 +41,6 @@ public final class Ledger {
     private static final int SKIP_BITS = 6;
     private static final int SKIP_LEVELS = 3;
     private static final int NAME_DIGEST_BYTES = 12;
-    /** An abandoned branch that starts right after another one's end hides that end from the listing. */
-    private static final int BRANCH_END_EPOCH_COUNT = 16;
 
     private static final String FLOOR_NAME = "floor";
     private static final Pattern ENTRY_NAME = Pattern.compile("([0-9]{12})-[0-9a-f]+\\.pb\\.gz");
@@ -172,26 +169,13 @@ public final class Ledger {
                 .toList();
     }
 
-    /**
-     * Returns the attempts of the highest epoch above {@code committedEpoch}, and of the last epochs of each abandoned branch. It lists
-     * the whole directory: a branch ends where an epoch has more entries than the next.
-     */
-    public List<LedgerEntry> readBranchEnds(long committedEpoch) {
-        TreeMultiset<Long> epochs = TreeMultiset.create();
-        storage.listObjects(directory)
-                .forEachRemaining(object -> parseEpoch(object.location()).ifPresent(epochs::add));
-        List<LedgerEntry> entries = new ArrayList<>();
-        long branchEnd = 0;
-        for (long epoch : epochs.descendingMultiset().elementSet()) {
-            boolean isLastUncommitted = branchEnd == 0 && epoch > committedEpoch;
-            if (epochs.count(epoch) > epochs.count(epoch + 1)) {
-                branchEnd = epoch;
-            }
-            if (isLastUncommitted || (epochs.count(epoch) > 1 && branchEnd - epoch < BRANCH_END_EPOCH_COUNT)) {
-                entries.addAll(readAttempts(epoch));
-            }
-        }
-        return entries;
+    /** Returns the epoch of each entry from {@code firstEpoch} on, in ascending order. It lists a page only when that is needed. */
+    PrimitiveIterator.OfLong iterateEpochs(long firstEpoch) {
+        return Streams.stream(storage.listObjects(directory, getEntryPrefix(directory, firstEpoch)))
+                .map(object -> parseEpoch(object.location()))
+                .filter(OptionalLong::isPresent)
+                .mapToLong(OptionalLong::getAsLong)
+                .iterator();
     }
 
     private static LedgerEntry decodeEntry(String description, byte[] content) {

@@ -1,21 +1,22 @@
 package io.epochsink.coordinator.job.membership;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Maps;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.state.RepeatedInput;
 import io.epochsink.protocol.v1.Slice;
+import io.epochsink.runtime.Futures;
 import io.epochsink.runtime.Secrets;
 import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.options.StartPosition;
+import io.epochsink.table.api.SliceKey;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
 
 /**
  * Stops a job that would start a slice after records which a restore of the catalog has removed from its table. The job
@@ -25,7 +26,10 @@ final class LostOffsetCheck {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     private final JobContext context;
-    private @Nullable List<Slice> lostOffsets;
+    /** The slices of the last successful read, and its result. */
+    private Set<SliceKey> checkedSlices = Set.of();
+
+    private Map<SliceKey, Long> lostOffsets = Map.of();
     private boolean isReading;
     private long failureNanos;
     private Optional<String> readError = Optional.empty();
@@ -36,30 +40,25 @@ final class LostOffsetCheck {
 
     /** Returns whether {@link #findGapError} can judge {@code newSlices}. If not, it reads the ledger, which wakes the alarm. */
     boolean pollLedger(Collection<Slice> newSlices) {
-        if (lostOffsets != null
+        Set<SliceKey> slices = newSlices.stream().map(SliceKey::of).collect(Collectors.toUnmodifiableSet());
+        if (checkedSlices.containsAll(slices)
                 || !RepeatedInput.hasComparableSlices(context.getJob().getSpec())
                 || newSlices.stream().allMatch(slice -> slice.getStartOffset() == 0)) {
             return true;
         }
         if (!isReading && (readError.isEmpty() || context.alarm.checkOrArmTimeout(failureNanos, RETRY_DELAY))) {
-            startRead();
+            startRead(slices);
         }
         return false;
     }
 
     Optional<String> findGapError(Collection<Slice> newSlices) {
-        if (lostOffsets == null) {
-            return Optional.empty();
-        }
-        Map<String, Slice> newSlicesByName = Maps.uniqueIndex(newSlices, Slice::getName);
         Map<String, Long> offsets = new TreeMap<>();
         boolean hasGap = false;
-        for (Slice lost : lostOffsets) {
-            Slice slice = newSlicesByName.get(lost.getName());
-            if (slice != null && slice.getIdentity().equals(lost.getIdentity())) {
-                offsets.put(lost.getName(), lost.getStartOffset());
-                hasGap |= slice.getStartOffset() > lost.getStartOffset();
-            }
+        for (Slice slice : newSlices) {
+            long offset = lostOffsets.getOrDefault(SliceKey.of(slice), slice.getStartOffset());
+            offsets.put(slice.getName(), offset);
+            hasGap |= slice.getStartOffset() > offset;
         }
         return hasGap
                 ? Optional.of(
@@ -80,19 +79,24 @@ final class LostOffsetCheck {
 
     /** Another job may save the records while this one is stopped. */
     void clearResult() {
-        lostOffsets = null;
+        checkedSlices = Set.of();
+        lostOffsets = Map.of();
     }
 
-    private void startRead() {
+    private void startRead(Set<SliceKey> slices) {
         String table = context.getJob().getSpec().getTable();
         isReading = true;
         context.loop.whenComplete(
-                context.environment.warehouse().readLostOffsets(table, context.name, hasMovingStart()),
-                slices -> finishRead(slices, Optional.empty()),
+                context.environment.warehouse().readLostOffsets(table, context.name, slices, hasMovingStart()),
+                offsets -> finishRead(slices, offsets, Optional.empty()),
                 error -> finishRead(
-                        null,
+                        Set.of(),
+                        Map.of(),
                         Optional.of("New slices wait until the ledger of table %s has been read: %s"
-                                .formatted(table, Secrets.redactText(error.toString())))));
+                                .formatted(
+                                        table,
+                                        Secrets.redactText(
+                                                Futures.unwrapError(error).toString())))));
     }
 
     /** Any other start position is the operator's explicit choice for a table that was created again. */
@@ -106,9 +110,10 @@ final class LostOffsetCheck {
         }
     }
 
-    private void finishRead(@Nullable List<Slice> slices, Optional<String> error) {
+    private void finishRead(Set<SliceKey> slices, Map<SliceKey, Long> offsets, Optional<String> error) {
         isReading = false;
-        lostOffsets = slices;
+        checkedSlices = slices;
+        lostOffsets = offsets;
         readError = error;
         failureNanos = context.loop.getNanoTime();
         context.alarm.wakeNow();

@@ -5,7 +5,6 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
@@ -23,6 +22,7 @@ import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobRecords;
 import io.epochsink.table.api.MaintenanceStore;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
@@ -81,7 +81,8 @@ public final class SimulatedWarehouse implements Warehouse {
     }
 
     @Override
-    public CompletableFuture<List<Slice>> readLostOffsets(String table, String job, boolean includesEarlierTable) {
+    public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
+            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
         throw new AssertionError("Only kafka jobs look for lost offsets, and no simulated job has such a source");
     }
 

@@ -11,9 +11,9 @@ class SetupError(Exception):
     """The test did not reach the state that it checks."""
 
 
-def known_issue(*, is_race=False):
-    """Mark a test as an expected failure. A pass fails the run, unless `is_race`."""
-    return pytest.mark.xfail(raises=AssertionError, strict=not is_race)
+def known_issue():
+    """Mark a test as an expected failure. A pass fails the run."""
+    return pytest.mark.xfail(raises=AssertionError, strict=True)
 
 
 def check_precondition(condition, description):

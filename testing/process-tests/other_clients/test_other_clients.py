@@ -1,12 +1,10 @@
 """Other Iceberg clients of a job's table: their commits, rollbacks, copies and orphan removal."""
 
-import itertools
+import functools
 import time
 
-import pytest
-
 from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, check_precondition, known_issue, wait_until
-from harness.records import Producer, append_sequences, save_sequences, start_job
+from harness.records import append_sequences, save_sequences, start_job
 from harness.tables import (
     NO_COMPACTION,
     SHORT_RETENTION,
@@ -81,17 +79,24 @@ def test_rollback_names_only_missing_epochs(cluster):
     assert f"epochs {last_epoch + 1} to" in cluster.get_status()["blocked_by"]
 
 
-@pytest.mark.time_limit
-@known_issue(is_race=True)
+@known_issue()
 def test_job_saves_while_schema_changes_faster_than_a_round(cluster):
-    start_job(cluster, record_count=0)
-    producer, names = Producer(cluster, "a"), (f"amount_{index}" for index in itertools.count())
-    cluster.require_progress("a")
-    cluster.simulator.set_latency("put_latency", 1000, 1000)
+    """The catalog holds each of the job's requests until a column has been renamed."""
+    start_job(cluster)
 
-    def rename_column():
+    def hold_requests(index):
+        cluster.simulator.add_fault(f"hold-{index}", "COMMIT", "HOLD", substring="epochsink.watermark.a")
+
+    def rename_column(name):
         table = cluster.load_table()
-        table.update_schema().rename_column(table.schema().fields[3].name, next(names)).commit()
+        table.update_schema().rename_column(table.schema().fields[3].name, name).commit()
 
-    cluster.start_loop(lambda: commit_with_retries(rename_column), 0.2)
-    assert producer.measure_longest_wait(25, 15) <= 15
+    hold_requests(0)
+    append_sequences(cluster, "a", range(10, 20))
+    for index in range(6):
+        cluster.simulator.wait_for_fault(f"hold-{index}")
+        hold_requests(index + 1)
+        commit_with_retries(functools.partial(rename_column, f"amount_{index}"))
+        cluster.simulator.remove_fault(f"hold-{index}")
+    cluster.simulator.wait_for_fault("hold-6")
+    assert count_rows(cluster) == 20

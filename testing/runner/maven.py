@@ -15,6 +15,9 @@ from runner.task import Kind, Task
 # A JVM's start and warm-up cost more than most classes do.
 CLASSES_PER_TASK = 10
 BACKGROUND_MODULES = {"tools/simulation"}
+# A class that reads this system property runs a part of its cases in each of SHARD_COUNT tasks.
+SHARD_COUNT_PROPERTY = "epochsink.shard-count"
+SHARD_COUNT = 4
 TIME_LIMIT_ANNOTATION = '@Tag("time-limit")'
 # Their tests script one committer term. A stall of the disk under their simulated store would end it.
 IN_MEMORY_MODULES = {"coordinator", "table"}
@@ -55,6 +58,7 @@ class Maven:
         unit_test_files = sorted(directory.rglob("*Test.java"))
         shard_count = ceil(len(unit_test_files) / CLASSES_PER_TASK)
         class_names = defaultdict(list)
+        shard_options: dict[str, list[str]] = {}
         for file in [*unit_test_files, *sorted(directory.rglob("*IT.java"))]:
             source = file.read_text(encoding="utf-8")
             if not re.search(pattern, str(file)) or f"abstract class {file.stem} " in source:
@@ -62,6 +66,15 @@ class Maven:
             kind = Kind.BACKGROUND if module in BACKGROUND_MODULES else Kind.NORMAL
             if TIME_LIMIT_ANNOTATION in source:
                 kind = Kind.TIME_LIMIT
+            if SHARD_COUNT_PROPERTY in source:
+                for index in range(SHARD_COUNT):
+                    group = f"{file.stem}-{index}"
+                    class_names[group, kind].append(str(file.relative_to(directory)))
+                    shard_options[group] = [
+                        f"-D{SHARD_COUNT_PROPERTY}={SHARD_COUNT}",
+                        f"-Depochsink.shard-index={index}",
+                    ]
+                continue
             is_alone = file.stem.endswith("IT") or kind is Kind.TIME_LIMIT
             group = file.stem if is_alone else f"unit-{zlib.crc32(file.stem.encode()) % shard_count}"
             class_names[group, kind].append(str(file.relative_to(directory)))
@@ -70,6 +83,7 @@ class Maven:
             if group.endswith("IT"):
                 goals = [f"-Dit.test={names[0]}", "failsafe:integration-test", "failsafe:verify"]
             options = [f"-DtempDir=surefire-{group}", f"-Dfailsafe.summaryName=failsafe-summary-{group}"]
+            options += shard_options.get(group, [])
             if module in IN_MEMORY_MODULES and has_memory_directory():
                 options.append(f"-Dtest.tmpdir={MEMORY_DIRECTORY}")
             yield Task(f"{module} {group}", (*self.command, "--projects", module, *options, *goals), kind)

@@ -12,7 +12,7 @@ from runner.load import LoadMonitor
 from runner.task import Kind, Result, Task, run_task
 
 # A task uses several times its average while its JVMs start, so it counts as at least this, and starts are spaced.
-MIN_CORE_COUNTS = {Kind.NORMAL: 1, Kind.TIME_LIMIT: 2.5, Kind.BACKGROUND: 8}
+MIN_CORE_COUNTS = {Kind.NORMAL: 1, Kind.TIME_LIMIT: 2.5, Kind.BACKGROUND: 4}
 START_INTERVAL_SECONDS = 0.5
 RESERVED_CORE_COUNT = 8
 MIN_AVAILABLE_MEMORY_FRACTION = 0.25

@@ -1,5 +1,7 @@
 package io.epochsink.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -9,8 +11,10 @@ import io.epochsink.simulation.runtime.LogCapture;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.simulation.store.SimulatedTable;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,18 +74,22 @@ public final class Simulation {
      * makes no progress can take minutes.
      */
     public static Optional<String> findViolation(long firstSeed, long seedCount, Pattern pattern) {
-        ExecutorService executor =
-                Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors());
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        ExecutorService executor = Executors.newFixedThreadPool(coreCount);
         try {
-            List<Future<Result>> runs = LongStream.range(0, seedCount)
-                    .mapToObj(index -> executor.submit(() -> runSeed((firstSeed + index) % seedCount, false)))
-                    .toList();
-            return runs.stream()
-                    .map(Futures::getUnchecked)
-                    .filter(result ->
-                            result.violation().filter(pattern.asPredicate()).isPresent())
-                    .findFirst()
-                    .map(Result::describeViolation);
+            Queue<Future<Result>> runs = new ArrayDeque<>();
+            for (long index = 0; index < seedCount; index++) {
+                // Most searches end within a few seeds, so the number of speculative runs grows with the search.
+                while (runs.size() <= Math.min(index / 2, 2L * coreCount) && index + runs.size() < seedCount) {
+                    long seed = (firstSeed + index + runs.size()) % seedCount;
+                    runs.add(executor.submit(() -> runSeed(seed, false)));
+                }
+                Result result = requireNonNull(Futures.getUnchecked(runs.remove()));
+                if (result.violation().filter(pattern.asPredicate()).isPresent()) {
+                    return Optional.of(result.describeViolation());
+                }
+            }
+            return Optional.empty();
         } finally {
             executor.shutdownNow();
             Uninterruptibles.awaitTerminationUninterruptibly(executor);

@@ -38,11 +38,27 @@ class SafetyMechanismTest {
     private static final List<String> MODULES = List.of("coordinator", "table", "writer");
     private static final long MAX_SEED_COUNT = Long.getLong("epochsink.max-mutation-seeds", 5_000);
 
+    /** The test queue runs this class as several tasks, each with a part of the mutations. */
+    private static final int SHARD_COUNT = Integer.getInteger("epochsink.shard-count", 1);
+
+    private static final int SHARD_INDEX = Integer.getInteger("epochsink.shard-index", 0);
+
     private static URLClassLoader loader;
 
     static List<Mutation> listMutations() {
         return Stream.of("protocol", "maintenance", "writer", "completeness", "table")
                 .flatMap(area -> Mutation.readMutations(area + "-mutations.yaml").stream())
+                .toList();
+    }
+
+    /** Mutations with the same test share a shard, which then runs that test only once without a mutation. */
+    static List<Mutation> listShardMutations() {
+        return listMutations().stream()
+                .filter(mutation -> Math.floorMod(
+                                Objects.requireNonNullElse(mutation.test(), mutation.mechanism())
+                                        .hashCode(),
+                                SHARD_COUNT)
+                        == SHARD_INDEX)
                 .toList();
     }
 
@@ -84,7 +100,7 @@ class SafetyMechanismTest {
     /** Otherwise a test that cannot run here would count as catching its mutations. */
     @Test
     void testsPassWithEveryMechanism() throws ReflectiveOperationException {
-        for (String test : listMutations().stream()
+        for (String test : listShardMutations().stream()
                 .map(Mutation::test)
                 .filter(Objects::nonNull)
                 .distinct()
@@ -94,7 +110,7 @@ class SafetyMechanismTest {
     }
 
     @ParameterizedTest
-    @MethodSource("listMutations")
+    @MethodSource("listShardMutations")
     void checkFailsWithoutMechanism(Mutation mutation) throws ReflectiveOperationException {
         Pattern violation = Pattern.compile(Objects.requireNonNullElse(mutation.violation(), ""));
         System.setProperty(Mutation.ACTIVE_PROPERTY, mutation.mechanism());

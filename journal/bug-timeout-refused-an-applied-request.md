@@ -11,4 +11,4 @@ the delay. If that read included the request's outcome, the table had neither a 
 This release had the same code, but did not fail in two such runs, probably because its leader completes a pending submission. Other requests for a table without jobs have no such path.
 
 **Fix.** `OutcomePoller` looks for the outcome again after the read, and reports `UNAVAILABLE` if there is none, whatever the read returned. `OutcomePollerTest` covers each order.
-Nodes of 0.4.0 keep the bug, so the harness submits a job once more after `NOT_FOUND`, only below state version 5. In the reproduction, that started all three jobs.
+Nodes of 0.4.0 keep the bug, so the harness submitted a job once more after `NOT_FOUND`, until its upgrades [started from 0.5.0](dependable-ci.md).

@@ -2,7 +2,8 @@
 
 Usage: PYTHONPATH=../interop-tests/src/test/python python capture_releases.py SCENARIO VERSION LAUNCHER
 
-The launchers were built from the commits 7cb3885 (0.1.0), 5ffc3fa (0.2.0), 17788d8d (0.3.0) and 0d51eabf (0.4.0).
+The launchers were built from the commits 7cb3885 (0.1.0), 5ffc3fa (0.2.0), 17788d8d (0.3.0), 0d51eabf (0.4.0) and
+050b361a (0.5.0).
 """
 
 import functools
@@ -16,7 +17,7 @@ from pyiceberg.types import LongType
 import harness.cluster
 import harness.simulator
 from harness.conditions import check_precondition, wait_for_precondition
-from harness.formats import define_record, encode_avro
+from harness.formats import SchemaRegistry, define_record, encode_avro
 from harness.records import append_sequences, create_records, save_sequences
 from harness.releases import open_cluster
 from harness.tables import add_column, count_rows, match_row_count, pause_and_settle, require_rows
@@ -132,6 +133,58 @@ def replace_schema_file(cluster):
     deploy_schema("update", id="long")
 
 
+def reuse_job_name(cluster):
+    """Job a has published two dead letters in separate snapshots, and a successor with its name has published one."""
+    cluster.submit_job("a")
+    for sequence in range(2):
+        save_sequences(cluster, "a", range(sequence, sequence + 1), amount="invalid")
+        require_rows(cluster, DEAD_LETTER_TABLE, sequence + 1)
+    cluster.run_command("job", "delete", "a")
+    cluster.simulator.remove_properties("epochsink.watermark.a")
+    append_sequences(cluster, "second", range(1), amount="invalid")
+    cluster.submit_job("a", source={"type": "jsonl", "path": str(cluster.get_source_directory("second"))})
+    require_rows(cluster, DEAD_LETTER_TABLE, 3)
+
+
+def leave_unpublished_dead_letter(cluster):
+    """Of two saved dead letters, only the first is in the dead-letter table."""
+    cluster.submit_job("a")
+    save_sequences(cluster, "a", range(1), amount="invalid")
+    require_rows(cluster, DEAD_LETTER_TABLE, 1)
+    cluster.simulator.add_fault("outage", "COMMIT", "ERROR", 500, substring="events_dead_letters/metadata")
+    save_sequences(cluster, "a", range(1, 2), amount="invalid")
+    cluster.simulator.wait_for_fault("outage")
+
+
+class UnionTopic:
+    """The topic t, whose Avro schema has grown from the record Charge to a union of Charge and Refund."""
+
+    def __init__(self, cluster):
+        self.kafka = cluster.start_kafka()
+        registry = SchemaRegistry(cluster, f"{cluster.host}:9300")
+        for names in (["Charge"], ["Charge", "Refund"]):
+            schema = json.dumps([define_record(name, id="long") for name in names])
+            self.header = registry.register_schema("t-value", "AVRO", schema)
+        self.job_keys = {
+            "columns": {"id": "long"},
+            "on_unknown_field": "dead_letter",
+            "source": self.kafka.create_source("t", format="avro", schema_registry_url=registry.url),
+        }
+
+    def send_records(self, charge_id, refund_id):
+        values = [{"branch_index": 0, "id": charge_id}, {"branch_index": 1, "id": refund_id}]
+        self.kafka.send_records("t", [self.header + encode_avro(value) for value in values])
+
+
+def share_column_in_root_union(cluster):
+    """A Charge and a Refund have filled the column id with 1 and 2."""
+    topic = UnionTopic(cluster)
+    topic.kafka.create_topic("t")
+    cluster.submit_job("a", **topic.job_keys)
+    topic.send_records(1, 2)
+    require_rows(cluster, "db.events", 2)
+
+
 SCENARIOS = {
     "unsaved": leave_unsaved_lines,
     "kafka-unsaved": leave_unsaved_kafka_records,
@@ -139,6 +192,9 @@ SCENARIOS = {
     "restarted-job": restart_job_from_beginning,
     "deleted-jobs": leave_deleted_jobs,
     "replaced-schema": replace_schema_file,
+    "reused-job-name": reuse_job_name,
+    "unpublished-dead-letter": leave_unpublished_dead_letter,
+    "root-union": share_column_in_root_union,
 }
 
 

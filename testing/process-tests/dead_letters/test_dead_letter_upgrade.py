@@ -1,4 +1,4 @@
-"""Unpublished dead letters while committers of this release and of 0.4.0 alternate."""
+"""Unpublished dead letters while committers of this release and of the previous one alternate."""
 
 from dead_letters.test_dead_letter_rollbacks import DEAD_LETTERS, TABLE, count_positions
 from harness.cluster import PREVIOUS_LAUNCHER
@@ -8,7 +8,7 @@ from harness.tables import require_rows
 
 
 def test_each_release_publishes_the_backlog_of_the_other_once(start_cluster):
-    """Each release stages dead letters in another location. The writer is of release 0.4.0."""
+    """The writer is of the previous release."""
     cluster = start_cluster(coordinator_count=0)
     peers = ["old", "new"]
     for node in peers:
@@ -21,7 +21,6 @@ def test_each_release_publishes_the_backlog_of_the_other_once(start_cluster):
     cluster.start_coordinator("new", peers)
     cluster.wait_for_ready_nodes()
     move_committer(cluster, "new", "old")
-    # A writer of 0.4.0 may never reconnect to a node that stalls while it owns no job, as during its start.
     cluster.start_writer("w", {"a": 1}, launcher=PREVIOUS_LAUNCHER)
     for index, nodes in enumerate([("old", "new"), ("new", "old")]):
         save_sequences(cluster, "a", range(2 * index, 2 * index + 1), amount="invalid")

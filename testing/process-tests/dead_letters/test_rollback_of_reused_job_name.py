@@ -1,8 +1,7 @@
 """The dead letters of a deleted job whose name a new job has reused."""
 
 from dead_letters.test_dead_letter_rollbacks import DEAD_LETTERS, TABLE, count_positions
-from harness.cluster import PREVIOUS_LAUNCHER
-from harness.conditions import check_precondition, wait_for_precondition, wait_until
+from harness.conditions import check_precondition, wait_for_precondition
 from harness.records import append_sequences, save_sequences, start_job
 from harness.tables import count_rows, require_rows
 
@@ -48,24 +47,3 @@ def test_unpublished_dead_letters_of_earlier_job_are_published(cluster):
     wait_for_precondition(lambda: ("a", 0) in count_positions(cluster), "the second job's dead letter")
     assert list(count_positions(cluster).values()) == [1] * 3
     assert "OK: table" in cluster.run_audit().stdout
-
-
-def test_rollback_past_a_job_that_the_previous_release_replaced_stops_until_it_is_undone(start_cluster):
-    cluster = start_cluster(coordinator_count=0)
-    cluster.define_node("c0")
-    cluster.start_coordinator("c0", ["c0"], "--bootstrap", launcher=PREVIOUS_LAUNCHER)
-    cluster.wait_for_ready_nodes()
-    target_id = reuse_job_name(cluster)
-    cluster.kill_process("c0")
-    head_id = cluster.simulator.get_head_id(DEAD_LETTERS)
-    cluster.simulator.set_reference("main", target_id, DEAD_LETTERS)
-    cluster.start_coordinator("c0", ["c0"])
-    cluster.wait_for_ready_nodes()
-
-    command = f"table accept-rollback {TABLE} {target_id}"
-    assert wait_until(lambda: command in cluster.run_command("table", "status", "db.events"), 60)
-    assert count_rows(cluster, TABLE) == 1
-
-    cluster.simulator.set_reference("main", head_id, DEAD_LETTERS)
-    append_sequences(cluster, "second", range(1, 2), amount="invalid")
-    assert wait_until(lambda: count_rows(cluster, TABLE) == 4, 60)

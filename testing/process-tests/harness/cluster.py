@@ -17,7 +17,7 @@ from harness.simulator import TableSimulator
 COLUMNS = {"source": "string", "sequence": "long", "event_time": "timestamptz", "amount": "long", "payload": "string"}
 STATUS_DEFAULTS = {"phase": "", "saved_epoch": 0, "saved_row_count": 0, "dead_letter_count": 0, "blocked_by": ""}
 TIMEOUT_OPTION = f"--timeout={PRECONDITION_TIMEOUT_SECONDS}s"
-PREVIOUS_LAUNCHER = REPOSITORY / ".tools/release-0.4.0/bin/epochsink"
+PREVIOUS_LAUNCHER = REPOSITORY / ".tools/release-0.5.0/bin/epochsink"
 
 
 class Cluster(ProcessGroup):

@@ -48,9 +48,9 @@ def encode_protobuf(values_by_number):
 
 
 class SchemaRegistry:
-    def __init__(self, cluster):
+    def __init__(self, cluster, address=None):
         self.schemas, self.ids_by_subject = [], collections.defaultdict(list)
-        self.url = start_http_server(cluster, self._handle_request)
+        self.url = start_http_server(cluster, self._handle_request, address)
 
     def _handle_request(self, method, path, headers, body):
         match path.split("?")[0].strip("/").split("/"):

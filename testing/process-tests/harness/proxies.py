@@ -70,7 +70,7 @@ def start_pausing_proxy(cluster, node, marker):
     return address
 
 
-def start_http_server(processes, handle_request):
+def start_http_server(processes, handle_request, address=None):
     """Return the URL of a server. `handle_request(method, path, headers, body)` returns a status and JSON text."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
@@ -87,6 +87,6 @@ def start_http_server(processes, handle_request):
 
         do_GET = do_POST = do_HEAD = send_reply
 
-    address = allocate_address()
+    address = address or allocate_address()
     processes.start_server(http.server.ThreadingHTTPServer(parse_address(address), Handler))
     return f"http://{address}"

@@ -13,6 +13,7 @@ from pathlib import Path
 from cluster import LAUNCHER
 from harness.cluster import Cluster
 from harness.kafka import Kafka
+from harness.simulator import TableSimulator
 
 ARCHIVE_DIRECTORY = Path(__file__).resolve().parents[1] / "releases"
 NODES = ["c0", "c1", "c2"]
@@ -38,8 +39,10 @@ class ArchivedCluster(Cluster):
                 "http": http,
             }
 
-    def start_coordinators(self, count, *options):
-        """`start_services` starts only table-sim, because the caller selects the release of the nodes."""
+    def start_simulator(self):
+        """The catalog's address is fixed, because the catalog id in the stored state is its hash."""
+        self.links = None
+        self.simulator = TableSimulator(self, "sim", self.properties_file, address=f"{self.host}:9400")
 
     def start_nodes(self, *options, launcher=LAUNCHER):
         for node in NODES:
@@ -71,5 +74,5 @@ def open_cluster(name, is_extracted=True):
             if is_extracted:
                 with tarfile.open(cluster.archive) as archive:
                     archive.extractall(cluster.directory, filter="data")
-            cluster.start_services()
+            cluster.start_simulator()
             yield cluster

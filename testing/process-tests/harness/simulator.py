@@ -13,12 +13,12 @@ CHECKER_ACCESS_KEY = "checker"
 
 
 class TableSimulator:
-    def __init__(self, processes, name, properties_file, commit_latency="20,100"):
+    def __init__(self, processes, name, properties_file, commit_latency="20,100", address=None):
         command = [
             LAUNCHER,
             "table-sim",
             f"--data-directory={processes.directory / name}",
-            f"--listen={allocate_address()}",
+            f"--listen={address or allocate_address()}",
             f"--properties-file={properties_file}",
             f"--commit-latency={commit_latency}",
         ]

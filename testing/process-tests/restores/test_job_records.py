@@ -1,9 +1,11 @@
 """The job records across a rolling upgrade, and across a change of the state location."""
 
-from harness.cluster import LAUNCHER, PREVIOUS_LAUNCHER
+from harness.cluster import LAUNCHER, REPOSITORY
 from harness.conditions import wait_until
 from harness.kafka import Kafka
-from harness.records import save_sequences, start_job
+from harness.records import save_sequences
+
+RELEASE_0_4_0_LAUNCHER = REPOSITORY / ".tools/release-0.4.0/bin/epochsink"
 
 
 def test_deletion_during_a_rolling_upgrade_is_recorded(start_cluster):
@@ -12,10 +14,14 @@ def test_deletion_during_a_rolling_upgrade_is_recorded(start_cluster):
     for name in names:
         cluster.define_node(name)
     for name in names:
-        cluster.start_coordinator(name, names, "--bootstrap", launcher=PREVIOUS_LAUNCHER if name == "c2" else LAUNCHER)
+        launcher = RELEASE_0_4_0_LAUNCHER if name == "c2" else LAUNCHER
+        cluster.start_coordinator(name, names, "--bootstrap", launcher=launcher)
     cluster.wait_for_ready_nodes()
     cluster.run_command("node", "drain", "c2")
-    start_job(cluster)
+    # A node of 0.4.0 can refuse a table's first submission after it has applied it.
+    cluster.run_command("job", "submit", cluster.write_job_file("a"), addresses=cluster.get_addresses(["c0", "c1"]))
+    cluster.start_writer("wa", {"a": 1})
+    save_sequences(cluster, "a", range(10))
     backup = {"name": "events", "metadata-location": cluster.load_table().metadata_location}
     save_sequences(cluster, "a", range(10, 20))
 

@@ -5,12 +5,12 @@ import gzip
 import pytest
 from pyiceberg.types import LongType
 
-from capture_releases import DEAD_LETTER_TABLE, append_batch, replay_dead_letters, send_batch
+from capture_releases import DEAD_LETTER_TABLE, UnionTopic, append_batch, replay_dead_letters, send_batch
 from harness.conditions import wait_until
-from harness.records import FIRST_EVENT_TIME, get_source_file, publish_file, save_sequences
+from harness.records import FIRST_EVENT_TIME, append_sequences, get_source_file, publish_file, save_sequences
 from harness.tables import add_column, count_rows, get_table_time, require_rows
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 @pytest.mark.parametrize("version", VERSIONS)
@@ -58,7 +58,7 @@ def assert_four_batches(cluster):
     assert result.returncode == 0, result.stdout
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
 def test_deletion_retirement_and_replay_keep_their_effects(open_archive, version):
     cluster = open_archive(f"{version}-deleted-jobs")
     cluster.start_nodes()
@@ -125,3 +125,56 @@ def test_dead_letter_without_a_tag_is_replayed_only_if_it_is_selected(open_archi
     assert result.returncode == 1
     assert "--reason 'schema file unknown'" in result.stdout
     assert "Saved 1 dead letters" in replay_dead_letters(cluster, "--reason=schema file unknown").stdout
+
+
+def test_rollback_past_a_job_that_release_0_4_0_replaced_stops_until_it_is_undone(open_archive):
+    cluster = open_archive("0.4.0-reused-job-name")
+    table = cluster.load_table(DEAD_LETTER_TABLE)
+    target_id = next(each.snapshot_id for each in table.snapshots() if each.summary["total-records"] == "1")
+    cluster.simulator.set_reference("main", target_id, "events_dead_letters")
+    cluster.start_nodes()
+    cluster.start_writer("w", {"a": 1})
+
+    command = f"table accept-rollback {DEAD_LETTER_TABLE} {target_id}"
+    assert wait_until(lambda: command in cluster.run_command("table", "status", "db.events"), 60)
+    assert count_rows(cluster, DEAD_LETTER_TABLE) == 1
+
+    cluster.simulator.set_reference("main", table.metadata.current_snapshot_id, "events_dead_letters")
+    append_sequences(cluster, "second", range(1, 2), amount="invalid")
+    assert wait_until(lambda: count_rows(cluster, DEAD_LETTER_TABLE) == 4, 60)
+
+
+@pytest.mark.parametrize("version", ["0.4.0", "0.5.0"])
+def test_unpublished_dead_letter_is_published_once(open_archive, version):
+    """Release 0.4.0 staged it in another location."""
+    cluster = open_archive(f"{version}-unpublished-dead-letter")
+    assert count_rows(cluster, DEAD_LETTER_TABLE) == 1
+    cluster.start_nodes()
+    cluster.start_writer("w", {"a": 1})
+    save_sequences(cluster, "a", range(2, 3), amount="invalid")
+    require_rows(cluster, DEAD_LETTER_TABLE, 3)
+
+    offsets = cluster.load_table(DEAD_LETTER_TABLE).scan().to_arrow()["source_offset"].to_pylist()
+    assert len(set(offsets)) == len(offsets) == 3
+    assert "OK: table" in cluster.run_audit().stdout
+
+
+def test_later_record_of_a_root_union_stops_sharing_a_column(open_archive):
+    cluster = open_archive("0.4.0-root-union")
+    topic = UnionTopic(cluster)
+    cluster.start_nodes()
+    cluster.start_writer("w", {"a": 1})
+    cluster.submit_job("a", **topic.job_keys)
+
+    def list_ids():
+        return sorted(cluster.load_table().scan().to_arrow()["id"].to_pylist())
+
+    topic.send_records(3, 4)
+    cluster.require_records("a", 4)
+    assert list_ids() == [1, 2, 3]
+
+    source = topic.job_keys["source"] | {"mapping": {"id": "value.id"}}
+    cluster.run_command("job", "update", cluster.write_job_file("a", **topic.job_keys | {"source": source}))
+    require_rows(cluster, DEAD_LETTER_TABLE, 1)
+    assert replay_dead_letters(cluster).returncode == 0
+    assert list_ids() == [1, 2, 3, 4]

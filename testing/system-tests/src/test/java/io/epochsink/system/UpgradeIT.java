@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades a running cluster of release 0.4.0, which {@code .ci/install} builds. */
+/** Upgrades a running cluster of release 0.5.0, which {@code .ci/install} builds. */
 @Tag("external")
 class UpgradeIT {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -30,7 +30,7 @@ class UpgradeIT {
                 scenario,
                 "--set=launcher="
                         + Path.of(
-                                System.getProperty("epochsink.releaseDirectory"), "release-0.4.0", "bin", "epochsink"),
+                                System.getProperty("epochsink.releaseDirectory"), "release-0.5.0", "bin", "epochsink"),
                 "--set=events_per_second=2000",
                 "--dir=" + directory.resolve("run"),
                 "--report=" + reportFile);

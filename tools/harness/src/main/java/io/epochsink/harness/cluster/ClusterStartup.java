@@ -6,7 +6,6 @@ import io.epochsink.admin.JobFile;
 import io.epochsink.harness.util.Threads;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobStatus;
-import io.grpc.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -24,9 +23,6 @@ import java.util.stream.IntStream;
 public final class ClusterStartup {
     /** More would queue in the coordinators, and reach their timeout there. */
     private static final int MAX_CONCURRENT_SUBMISSIONS = 64;
-
-    /** The state version of a cluster that has a node of release 0.4.0. */
-    private static final int RELEASE_0_4_STATE_VERSION = 4;
 
     private final LocalCluster cluster;
     private final AdminClient admin;
@@ -81,7 +77,7 @@ public final class ClusterStartup {
         return CompletableFuture.allOf(IntStream.range(0, Math.min(MAX_CONCURRENT_SUBMISSIONS, jobFiles.size()))
                 .mapToObj(index -> Threads.startTask("submit", () -> {
                     for (JobFile file = pendingFiles.poll(); file != null; file = pendingFiles.poll()) {
-                        submitJob(admin, file);
+                        admin.submitJob(file);
                     }
                 }))
                 .toArray(CompletableFuture[]::new));
@@ -113,22 +109,6 @@ public final class ClusterStartup {
             return Optional.empty();
         } catch (AdminException e) {
             return Optional.of("The coordinators do not answer: " + e.getMessage());
-        }
-    }
-
-    /**
-     * A node of 0.4.0 refuses a table's first job with {@code NOT_FOUND} if the job's table settings are applied just as its wait
-     * for them times out. The table then has the settings, so a second submission does not wait.
-     */
-    private static void submitJob(AdminClient admin, JobFile file) {
-        try {
-            admin.submitJob(file);
-        } catch (AdminException error) {
-            if (error.getCode() != Status.Code.NOT_FOUND
-                    || admin.getClusterStatus().getFormatVersion() > RELEASE_0_4_STATE_VERSION) {
-                throw error;
-            }
-            admin.submitJob(file);
         }
     }
 

@@ -325,6 +325,10 @@ final class PartitionFetcher {
                 slice.failJobWhenSaved(truncation);
             } else if (error instanceof TopicCompaction.PendingException pending) {
                 pauseSlice(slice, pending.getLookup());
+            } else if (error instanceof TopicCompaction.UnknownPolicyException) {
+                handleError(new SourceException(
+                        "The new leader of Kafka partition %s has a record at an offset that the job has passed. Only compaction or a truncation explains that, and %s"
+                                .formatted(slice.getPartition(), error.getMessage())));
             } else if (error instanceof SourceException) {
                 removeSlice(slice);
                 slice.failJob(error);

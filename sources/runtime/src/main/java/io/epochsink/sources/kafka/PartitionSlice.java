@@ -386,13 +386,23 @@ final class PartitionSlice {
         }
         for (OffsetGap gap = batches.pollGapBefore(offset); gap != null; gap = batches.pollGapBefore(offset)) {
             long startOffset = Math.max(gap.startOffset(), slice.getNextOffset());
-            if (startOffset < gap.endOffset()
-                    && !mayBeCompacted.getAsBoolean()
-                    && !tryAppendLoss(startOffset, gap.endOffset(), Optional.of(gap.nextLeaderEpoch()), GAP_CAUSE)) {
+            Optional<String> cause = startOffset < gap.endOffset() ? findLossCause() : Optional.empty();
+            if (cause.isPresent()
+                    && !tryAppendLoss(startOffset, gap.endOffset(), Optional.of(gap.nextLeaderEpoch()), cause.get())) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns why a gap counts as a loss; empty if the topic is compacted. */
+    private Optional<String> findLossCause() {
+        try {
+            return mayBeCompacted.getAsBoolean() ? Optional.empty() : Optional.of(GAP_CAUSE);
+        } catch (TopicCompaction.UnknownPolicyException e) {
+            return Optional.of(
+                    "the broker returns no batch for them, so its log is damaged or compacted, and " + e.getMessage());
+        }
     }
 
     /**

@@ -120,7 +120,7 @@ class KafkaOffsetGapTest {
     }
 
     @Test
-    void passesTheGapWithoutPermissionToDescribeConfigs() throws Exception {
+    void stopsAtTheGapWithoutPermissionToDescribeConfigs() throws Exception {
         createGaps("kept");
         AclBinding readOnly = new AclBinding(
                 new ResourcePattern(ResourceType.TOPIC, kafka.topic, PatternType.LITERAL),
@@ -128,10 +128,14 @@ class KafkaOffsetGapTest {
         broker.getAdmin().createAcls(List.of(readOnly)).all().get();
         waitUntil(() -> admin.fetchCleanupPolicy(kafka.topic).isEmpty());
 
-        FakeSliceWriter slice = readPartition("");
+        assertThat(readPartition("").getTexts()).isEqualTo(createValues(0, 1));
+        assertThat(writer.waitForFailure())
+                .contains("lost offsets 1 to ", "DescribeConfigs", "source.on_lost_offsets: bad_record");
+        writer.clearFailures();
 
+        assertThat(readPartition(", 'on_lost_offsets': 'bad_record'").getTexts().get(1))
+                .contains("lost offsets 1 to ");
         assertThat(writer.getFailures()).isEmpty();
-        assertThat(slice.getRecords().get(1).offset()).isGreaterThan(1);
     }
 
     @Test

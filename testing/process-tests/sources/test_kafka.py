@@ -1,6 +1,7 @@
 """Kafka sources."""
 
 import itertools
+import math
 import time
 
 import pytest
@@ -52,6 +53,29 @@ def test_consumer_leaves_deposed_leader(cluster):
     kafka.isolate_first_broker()
     kafka.send_records("t", create_records("t", range(50, 100)))
     assert cluster.wait_for_records("a", 100, 30)["saved_row_count"] == 100
+
+
+def test_start_time_is_resolved_without_a_deposed_leader(cluster):
+    kafka = Kafka(cluster, 3)
+    kafka.create_topic("t", [[1, 2, 3]], {"min.insync.replicas": 2})
+    kafka.send_records("t", create_records("t", range(50)))
+    kafka.isolate_first_broker()
+    kafka.send_records("t", create_records("t", range(50, 100)))
+    # Record times have milliseconds.
+    start_time = math.ceil(time.time()) + 1
+    wait_for_precondition(lambda: time.time() > start_time, "the start time")
+    kafka.send_records("t", create_records("t", range(100, 110)))
+    start_from = {"timestamp": format_time(start_time)}
+
+    # The admin client of each process selects its brokers at random. Its fetch client first asks the deposed leader.
+    for job in "abc":
+        cluster.start_writer(job, {job: 1})
+        source = kafka.create_source("t", bootstrap_servers=kafka.addresses[1], start_from=start_from)
+        cluster.submit_job(job, f"db.{job}", source=source)
+    for job in "abc":
+        status = cluster.wait_for_records(job, 10, 90)
+        assert status["phase"] != "failed", status
+        assert sorted(cluster.load_table(f"db.{job}").scan().to_arrow()["sequence"].to_pylist()) == [*range(100, 110)]
 
 
 def test_added_partition_holds_saved_through_time_beside_stale_broker(cluster):

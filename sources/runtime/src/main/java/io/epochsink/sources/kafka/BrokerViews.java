@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.requests.MetadataResponse.PartitionMetadata;
@@ -37,7 +38,10 @@ final class BrokerViews {
     private final Map<String, Integer> partitionCountsByTopicId = new HashMap<>();
     private final SetMultimap<String, String> topicIdsByName = HashMultimap.create();
 
+    private final Map<Integer, MetadataResponse> responsesByBroker;
+
     BrokerViews(Map<Integer, MetadataResponse> responsesByBroker) {
+        this.responsesByBroker = responsesByBroker;
         responsesByBroker.forEach((brokerId, response) -> {
             for (MetadataResponse.TopicMetadata topic : response.topicMetadata()) {
                 String topicId = topic.topicId().toString();
@@ -50,6 +54,20 @@ final class BrokerViews {
                 }
             }
         });
+    }
+
+    /** Returns the brokers that have answered, and that every answer lists. A broker with current metadata lists no fenced one. */
+    List<Node> listCommonBrokers() {
+        Map<Integer, Node> brokersById = new HashMap<>();
+        responsesByBroker.forEach((id, response) -> response.brokers().stream()
+                .filter(broker -> broker.id() == id)
+                .forEach(broker -> brokersById.put(id, broker)));
+        // A broker that is still starting lists none.
+        responsesByBroker.values().stream()
+                .filter(response -> !response.brokers().isEmpty())
+                .forEach(response ->
+                        brokersById.keySet().retainAll(response.brokersById().keySet()));
+        return List.copyOf(brokersById.values());
     }
 
     /** Returns whether a broker has answered, and each one that has knows {@code topic} under {@code topicId}. */

@@ -72,11 +72,29 @@ final class KafkaAdmin {
     synchronized void replaceBootstrapServers(Collection<Node> brokers) {
         if (!brokers.isEmpty() && System.nanoTime() - nextReplacementNanos >= 0) {
             nextReplacementNanos = System.nanoTime() + MIN_REPLACEMENT_INTERVAL.toNanos();
-            replacedServers = brokers.stream()
-                    .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
-                    .toList();
+            replacedServers = formatAddresses(brokers);
             retireClient();
         }
+    }
+
+    /** Like {@link #replaceBootstrapServers}, but at once, and only if the present client started with other brokers. */
+    synchronized void setBootstrapServers(Collection<Node> brokers) {
+        List<String> servers = formatAddresses(brokers);
+        if (!servers.equals(replacedServers)) {
+            replacedServers = servers;
+            retireClient();
+        }
+    }
+
+    synchronized Optional<List<String>> findReplacedServers() {
+        return Optional.of(replacedServers).filter(servers -> !servers.isEmpty());
+    }
+
+    private static List<String> formatAddresses(Collection<Node> brokers) {
+        return brokers.stream()
+                .map(broker -> Utils.formatAddress(broker.host(), broker.port()))
+                .sorted()
+                .toList();
     }
 
     /** Undoes {@link #replaceBootstrapServers}, whose brokers may have been removed since. */

@@ -16,6 +16,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -68,9 +70,19 @@ final class KafkaCluster implements AutoCloseable {
         return probe;
     }
 
+    /** Blocks. Afterwards the admin client and new search clients know no broker that another broker has ceased to list. */
+    void excludeFencedBrokers(String topic) {
+        List<Node> brokers = probe.requestViews(List.of(topic)).join().listCommonBrokers();
+        if (brokers.isEmpty()) {
+            throw new TimeoutException("no broker that answers is listed by all the others");
+        }
+        admin.setBootstrapServers(brokers);
+    }
+
     /** Returns a client for a short read. The caller closes it. */
     FetchClient createSearchClient() {
         Map<String, Object> config = properties.createConsumerConfig(bootstrapServers);
+        admin.findReplacedServers().ifPresent(servers -> config.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, servers));
         config.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, 1);
         config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, SEARCH_FETCH_BYTES);
         config.putIfAbsent(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, PartitionFetcher.MAX_FETCH_BYTES);

@@ -32,7 +32,9 @@ final class LeaderViews {
             int seenEpoch = metadata.lastSeenLeaderEpoch(partition).orElse(-1);
             if (view.getLeaderEpoch() < seenEpoch
                     && views.confirmsLeader(topicId, partition, view.partition().leaderEpoch)) {
-                regressionCounts.merge(slice, 1, Integer::sum);
+                if (regressionCounts.merge(slice, 1, Integer::sum) == MAX_REGRESSION_COUNT) {
+                    slice.getTruncationCheck().setRegressedLeaderEpoch(view.getLeaderEpoch());
+                }
                 return;
             }
             regressionCounts.remove(slice);

@@ -71,13 +71,20 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
         }
         try {
             TopicDescription topic = cluster.getAdmin().describeTopic(topicName);
+            if (topicSlices.isEmpty()) {
+                // A start offset never changes, so it must not be the answer of a broker that is cut off from the
+                // controller.
+                cluster.excludeFencedBrokers(topicName);
+                topic = cluster.getAdmin().describeTopic(topicName);
+            }
             missingPeriod.reset();
             List<Slice> newSlices = createNewSlices(topic, topicSlices);
             lastError = Optional.empty();
-            boolean isComplete = views.map(known -> known.getPartitionCount(TopicIdCheck.getTopicId(topic)) > 0)
-                    .orElse(true);
+            String topicId = TopicIdCheck.getTopicId(topic);
+            boolean isComplete =
+                    views.map(known -> known.getPartitionCount(topicId) > 0).orElse(true);
             return new Scan(newSlices, Map.of(), isComplete);
-        } catch (TimestampSearch.UnfinishedException e) {
+        } catch (TimestampSearch.UnfinishedException | StartFingerprints.UnreadException e) {
             lastError = Optional.ofNullable(e.getMessage());
         } catch (UnknownTopicOrPartitionException e) {
             if (missingPeriod.recordFault()) {

@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class TruncationCheck {
     /** The last offset of the batch that has the hashed offset, when it was last fetched; -1 before that. */
     private volatile long hashedBatchLastOffset = -1;
 
+    /** The leader epoch to which all brokers confirm that the partition has gone back, as after a restore. */
+    private volatile int regressedLeaderEpoch = Integer.MAX_VALUE;
+
     /** {@code acceptedOffset} is the partition's entry of {@code source.accept_truncation}, or -1. */
     TruncationCheck(SliceWriter slice, TopicPartition partition, long acceptedOffset, BooleanSupplier mayBeCompacted) {
         this.mayBeCompacted = mayBeCompacted;
@@ -59,6 +63,10 @@ final class TruncationCheck {
 
     void setLogStartOffset(long offset) {
         logStartOffset = offset;
+    }
+
+    void setRegressedLeaderEpoch(int epoch) {
+        regressedLeaderEpoch = epoch;
     }
 
     void requestSeek() {
@@ -129,6 +137,10 @@ final class TruncationCheck {
         if (findLeaderEpoch().filter(epoch -> epoch == end.requestedEpoch()).isEmpty()) {
             // The consumer is reading an earlier epoch again, after the leader epoch of the slice was validated.
             isSeekRequested = true;
+        } else if (end.currentEpoch() < Math.min(end.requestedEpoch(), regressedLeaderEpoch)) {
+            throw new KafkaException(
+                    "the leader of partition %s has the epoch %d, below the %d of the last record that was read, so it may be deposed"
+                            .formatted(partition, end.currentEpoch(), end.requestedEpoch()));
         } else if (end.foundEpoch() < 0 || end.endOffset() < 0) {
             throw TruncationException.createAtUnknownOffset(partition, nextOffset);
         } else if (lacksEpoch || end.endOffset() < nextOffset) {

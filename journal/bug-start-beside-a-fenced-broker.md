@@ -1,0 +1,17 @@
+# A broker that was cut off from its controller chose a start offset, or stopped a job
+
+**Found by** a model tester, on release 0.5.0 and on later code. Clients still reached the broker, which kept answering as leader and as group coordinator.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| With `start_from` a group or a timestamp, the job started at 50 instead of 100, so a cutover doubled 50 rows. | Only [end samples](bug-deposed-kafka-leader.md) were confirmed by all brokers. Start offsets came from whichever broker the admin client asked. | Before a topic's first slices, the source asks every broker for its metadata. The admin client and the search client then start from the brokers that all answers list. Current metadata omits a fenced broker, so they never learn of it. |
+| After a restart of its writer, the job stopped as "truncated". | The deposed leader lacks the leader epoch of the saved offset, as a restored one does. `Metadata.updateLastSeenEpochIfNewer` was meant to exclude it, but does nothing in a client that has no metadata yet. | A leader with a lower epoch than the saved offset's proves a truncation only after three views of all brokers have confirmed it. Until then the slice retries. |
+
+**Not chosen.** Confirming each answer's leader epoch does not cover a group's coordinator, and would keep a job from starting while one follower is unreachable. An admin client for each
+start would create a thousand of them when a thousand jobs start.
+
+**Cost.** A topic's first scan takes a metadata request to each broker, and up to 5 s if one hangs. A restore that lowers the leader epoch is reported about 6 s later.
+
+**Limit.** If the writer reaches only brokers that are cut off, nothing contradicts them.
+
+**Test.** `test_start_time_is_resolved_without_a_deposed_leader` failed before the fix, with no row saved.

@@ -14,10 +14,10 @@ final class BucketScheduler {
     private static final ThrottledQueue.Settings SETTINGS =
             new ThrottledQueue.Settings(10, 1, 1.02, Duration.ofSeconds(3), Duration.ofMillis(250));
 
-    /** The requests of an owner whose uploads are all refused follow those that are submitted up to this much later. */
+    /** The requests of an owner whose uploads are mostly refused follow those that are submitted up to this much later. */
     private static final Duration REFUSED_OWNER_DELAY = Duration.ofSeconds(10);
 
-    /** The refusals since each owner's last accepted request. An upload retains its owner. */
+    /** By how many each owner's recent refusals exceed its accepted requests. An upload retains its owner. */
     private final Map<Object, Integer> refusalCountsByOwner = new WeakHashMap<>();
 
     private final ScheduledExecutorService timer;
@@ -44,13 +44,14 @@ final class BucketScheduler {
     }
 
     synchronized void recordAcceptance(Object owner) {
-        refusalCountsByOwner.remove(owner);
+        refusalCountsByOwner.computeIfPresent(owner, (unused, count) -> count > 1 ? count - 1 : null);
         acceptedRate.recordEvent(System.nanoTime());
         queue.recordAcceptance();
     }
 
     synchronized void recordRefusal(Object owner) {
-        refusalCountsByOwner.merge(owner, 1, Integer::sum);
+        refusalCountsByOwner.merge(
+                owner, 1, (count, one) -> Math.min(count + one, 2 * ThrottledQueue.MAX_REFUSAL_COUNT));
         queue.recordRefusal(System.nanoTime());
     }
 

@@ -38,6 +38,9 @@ public final class HedgedUploader implements AutoCloseable {
     /** While a bucket throttles, an urgent upload precedes those that started up to this much earlier. */
     private static final Duration URGENT_LEAD = Duration.ofSeconds(10);
 
+    /** A retry precedes only the requests of this period, so that the retries to one throttled prefix starve no other. */
+    private static final Duration MAX_RETRY_LEAD = Duration.ofSeconds(2);
+
     private final HedgePolicy policy;
     private final ElasticThreadPool blockingThreads =
             ThreadPools.createFairPool("upload", SHARED_REQUEST_COUNT, MAX_REQUEST_COUNT);
@@ -98,7 +101,7 @@ public final class HedgedUploader implements AutoCloseable {
     public CompletableFuture<Void> uploadUrgentObject(
             Object owner, ObjectStorage storage, String location, byte[] content) {
         Upload upload = new Upload(owner, storage, location, content, 0, failureCount -> true);
-        upload.priorityNanos -= URGENT_LEAD.toNanos();
+        upload.leadNanos = URGENT_LEAD.toNanos();
         upload.scheduleRequest();
         if (!upload.scheduler.isLimited()) {
             upload.submitRequest(true);
@@ -131,7 +134,8 @@ public final class HedgedUploader implements AutoCloseable {
         private final AtomicInteger failureCount = new AtomicInteger();
         private final AtomicInteger refusalCount = new AtomicInteger();
         private final BucketScheduler scheduler;
-        private long priorityNanos = System.nanoTime();
+        private final long creationNanos = System.nanoTime();
+        private long leadNanos;
 
         Upload(
                 Object owner,
@@ -153,6 +157,7 @@ public final class HedgedUploader implements AutoCloseable {
         }
 
         void scheduleRequest() {
+            long priorityNanos = Math.max(creationNanos, System.nanoTime() - MAX_RETRY_LEAD.toNanos()) - leadNanos;
             scheduler.submitRequest(owner, priorityNanos, () -> submitRequest(false));
         }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -99,6 +100,24 @@ class HedgedUploaderTest {
         uploader.uploadObject("job", storage, LOCATION, new byte[] {7}).get();
 
         assertThat(requestCount.get()).isLessThan(ThrottledQueue.MAX_REFUSAL_COUNT * uploadCount);
+    }
+
+    @Test
+    void uploadsToAThrottledPrefixDoNotPrecedeThoseOfAnotherOwner() throws Exception {
+        storage.warmUp(LOCATION);
+        var refusals =
+                simulator.createClient().addFault(Fault.throttle(Target.PUT, 6).forSubstring("throttled"));
+        IntFunction<CompletableFuture<Void>> startUpload =
+                index -> uploader.uploadObject("throttled", storage, LOCATION + "-throttled-" + index, new byte[] {7});
+        // An earlier epoch has started the limit, so that no burst of refusals follows.
+        IntStream.range(0, 10).mapToObj(startUpload).toList().forEach(CompletableFuture::join);
+        List<CompletableFuture<Void>> uploads =
+                IntStream.range(10, 106).mapToObj(startUpload).toList();
+        refusals.waitUntilTriggered(refusals.getTriggerCount() + 10, Duration.ofMinutes(1));
+
+        uploader.uploadObject("job", storage, LOCATION, new byte[] {7}).get();
+
+        assertThat(uploads).filteredOn(upload -> !upload.isDone()).hasSizeGreaterThan(uploads.size() / 4);
     }
 
     @Test

@@ -31,6 +31,8 @@ public final class CatalogScheduler {
     /** A catalog that has accepted no commit for this long is unavailable, and a limit would only delay the recovery. */
     private static final Duration OUTAGE_TIMEOUT = Duration.ofSeconds(2);
 
+    private static final int MAX_PRIORITIZED_REFUSAL_COUNT = 4;
+
     private static final Duration SHARE_UPDATE_INTERVAL = Duration.ofSeconds(1);
 
     // Between these numbers of active tables on this node, the delay of optional work rises from 0 to its maximum.
@@ -174,7 +176,11 @@ public final class CatalogScheduler {
     private void enqueueTable(TableCalls calls) {
         if (!calls.isQueued) {
             calls.isQueued = true;
-            queue.addRequest(calls.acceptedNanos, calls);
+            // Repeated refusals may be due to a limit of that table alone, which must not take the permits of the
+            // others.
+            queue.addRequest(
+                    calls.refusalCount < MAX_PRIORITIZED_REFUSAL_COUNT ? calls.acceptedNanos : loop.getNanoTime(),
+                    calls);
             alarm.wakeNow();
         }
     }

@@ -97,6 +97,16 @@ class CatalogSchedulerTest {
     }
 
     @Test
+    void firstRefusalsOfSomeTablesDoNotStallAnotherOfTheirNode() {
+        startTables(12);
+        List.of(0, 3, 6).forEach(index -> tables.get(index).isAlwaysRefused = true);
+
+        loop.advance(Duration.ofSeconds(60));
+
+        assertThat(tables.get(9).maxGapMillis).isLessThan(5_000);
+    }
+
+    @Test
     void oneRefusedTableDelaysNoOther() {
         startTables(30);
         tables.get(0).isAlwaysRefused = true;

@@ -11,7 +11,6 @@ import java.util.function.Supplier;
  * is asked, and one probe at a time.
  */
 public final class UploadCheck {
-    /** A probe that takes longer counts as failed. */
     private static final Duration PROBE_INTERVAL = Duration.ofSeconds(2);
 
     /** After an outage, a process first waits for the timeout of its request and for its backoff. */
@@ -20,6 +19,10 @@ public final class UploadCheck {
     private final EventLoop loop;
     private final Alarm alarm;
 
+    /** A slower probe counts as an outage that has just ended, and raises this, because the store may stay that slow. */
+    private Duration expectedLatency = PROBE_INTERVAL;
+
+    private long probeEndNanos;
     private boolean isProbing;
     private long probeStartNanos;
     private long successNanos;
@@ -32,11 +35,15 @@ public final class UploadCheck {
         failureNanos = loop.getNanoTime() - RECOVERY_PERIOD.toNanos();
         successNanos = failureNanos;
         probeStartNanos = failureNanos;
+        probeEndNanos = failureNanos;
     }
 
     /** Returns whether a probe has just succeeded, and none has failed recently. The alarm runs when that can change. */
     public boolean checkStoreWritable(Supplier<CompletableFuture<Void>> probe) {
         if (!isProbing && alarm.checkOrArmTimeout(probeStartNanos, PROBE_INTERVAL)) {
+            if (loop.getElapsed(probeEndNanos).compareTo(RECOVERY_PERIOD) > 0) {
+                expectedLatency = PROBE_INTERVAL;
+            }
             isProbing = true;
             probeStartNanos = loop.getNanoTime();
             loop.whenComplete(probe.get(), uploaded -> finishProbe(true), error -> finishProbe(false));
@@ -47,10 +54,13 @@ public final class UploadCheck {
 
     private void finishProbe(boolean hasSucceeded) {
         isProbing = false;
-        if (hasSucceeded && loop.getElapsed(probeStartNanos).compareTo(PROBE_INTERVAL) < 0) {
-            successNanos = loop.getNanoTime();
+        probeEndNanos = loop.getNanoTime();
+        Duration latency = loop.getElapsed(probeStartNanos);
+        if (hasSucceeded && latency.compareTo(expectedLatency) < 0) {
+            successNanos = probeEndNanos;
         } else {
-            failureNanos = loop.getNanoTime();
+            failureNanos = probeEndNanos;
+            expectedLatency = hasSucceeded ? latency.multipliedBy(2) : expectedLatency;
         }
         alarm.wakeNow();
     }

@@ -128,6 +128,8 @@ public final class ElasticThreadPool extends AbstractExecutorService {
             } catch (RuntimeException | Error e) {
                 Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
             }
+            // The cancellation of a task must not fail the next. An interrupt by shutdownNow leaves no next task.
+            var unused = Thread.interrupted();
             task = replaceFinishedTask(task);
             // The end of a task can raise the share of several owners.
             if (task != null && !isShutdown()) {

@@ -26,4 +26,20 @@ class ElasticThreadPoolTest {
         assertThat(pool.shutdownNow()).hasSize(6);
         released.release(20);
     }
+
+    @Test
+    void interruptOfATaskDoesNotReachTheNext() throws Exception {
+        ExecutorService pool = ThreadPools.createElasticPool("test", 1);
+        Semaphore queued = new Semaphore(0);
+        pool.execute(() -> {
+            queued.acquireUninterruptibly();
+            Thread.currentThread().interrupt();
+        });
+
+        var isInterrupted = pool.submit(Thread::interrupted);
+        queued.release();
+
+        assertThat(isInterrupted.get()).isFalse();
+        pool.shutdown();
+    }
 }

@@ -1,6 +1,7 @@
 package io.epochsink.table;
 
 import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.EpochManifestEncoder;
@@ -31,8 +32,11 @@ final class TestReplays {
         fixture.storage.putObject(
                 manifest.description().getManifest().getLocation(),
                 manifest.content().toByteArray());
+        Watermark watermark = base.findWatermark(job.getName()).orElseThrow();
         ReplayEntry.Builder entry = ReplayEntry.newBuilder()
                 .setJobUuid(jobUuid)
+                .setJobEpoch(watermark.epoch())
+                .setJobDigest(watermark.digest())
                 .setBatch(batches.size() + 1L)
                 .setPreviousProperty(ReplayWatermark.readProperty(table, job.getName()))
                 .addSlices(ReplayedSlice.newBuilder()

@@ -18,6 +18,9 @@ import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.rows.ScanFileIO;
 import io.epochsink.table.v1.EntryReference;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.apache.iceberg.io.CloseableIterable;
+import com.google.common.collect.Multisets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +36,7 @@ final class DeadLetterClassifier {
     enum Origin {
         COMMITTED,
         SUPERSEDED,
-        /** The epoch may have rows of both kinds, and its files or its ledger entry are gone. */
+        /** The epoch may have rows of both kinds, and its files or its ledger entry are gone, or the row may have been updated. */
         UNKNOWN
     }
 
@@ -52,7 +55,8 @@ final class DeadLetterClassifier {
     private final Supplier<Map<Long, EntryReference>> committedEpochs =
             Suppliers.memoize(this::readCommittedEpochs)::get;
     private final Supplier<Long> ledgerFloor;
-    private final Map<Long, Optional<ReplayedOffsets>> offsetsByEpoch = new HashMap<>();
+    private final Map<Long, Optional<StagedDeadLetters>> stagedByEpoch = new HashMap<>();
+    private boolean hasRecordedRows;
 
     /** {@code committed} is from a load that followed that of the dead-letter table. */
     DeadLetterClassifier(DeadLetterReader reader, Watermark committed) throws IOException {
@@ -73,10 +77,11 @@ final class DeadLetterClassifier {
         isComplete = published != null
                 && published.rowCount() == published.deadLetterCount()
                 && !reader.isChangedByOtherClients();
+        SupersededEpochs recorded = SupersededEpochs.readFrom(table.getMetadata(), reader.job());
         // Release 0.2.0 replaced a watermark without recording its epochs.
-        supersededEpochs = published == null || rowCounts.size() > published.rowCount()
+        supersededEpochs = published == null || rowCounts.size() > published.rowCount() + countRecordedRows(recorded)
                 ? new SupersededEpochs(0, Long.MAX_VALUE)
-                : SupersededEpochs.readFrom(table.getMetadata(), reader.job());
+                : recorded;
     }
 
     Origin findOrigin(DeadLetter letter) {
@@ -90,15 +95,58 @@ final class DeadLetterClassifier {
         if (reference == null) {
             return letter.epoch() < ledgerFloor.get() ? Origin.UNKNOWN : Origin.SUPERSEDED;
         }
-        DeadLetterLedger.Epoch epoch = ledger.readEpoch(committed, reference);
-        return offsetsByEpoch
-                .computeIfAbsent(letter.epoch(), number -> readOffsets(epoch))
-                .map(offsets ->
-                        offsets.containsOffset(letter.slice(), letter.offset()) ? Origin.COMMITTED : Origin.SUPERSEDED)
-                .orElse(
-                        isComplete && rowCounts.count(letter.epoch()) == epoch.countDeadLetters()
-                                ? Origin.COMMITTED
-                                : Origin.UNKNOWN);
+        return findStaged(reference)
+                .map(staged -> compareWithStaged(letter, staged))
+                .orElseGet(() -> isComplete
+                                && rowCounts.count(letter.epoch())
+                                        == ledger.readEpoch(committed, reference).countDeadLetters()
+                        ? Origin.COMMITTED
+                        : Origin.UNKNOWN);
+    }
+
+    /** Returns how many of the job's rows can be those that {@code recorded} counts. */
+    private long countRecordedRows(SupersededEpochs recorded) {
+        // The count is an upper bound, so after a deletion it could hide rows that no property records.
+        return reader.table().getLineage().rowCounts().countSurplusRows() > 0
+                ? 0
+                : Math.min(
+                        recorded.countRows(),
+                        Multisets.filter(rowCounts, recorded::containsEpoch).size());
+    }
+
+    private Origin compareWithStaged(DeadLetter letter, StagedDeadLetters staged) {
+        if (staged.containsContent(letter)) {
+            return Origin.COMMITTED;
+        }
+        if (!staged.containsPosition(letter)) {
+            return Origin.SUPERSEDED;
+        }
+        // Unless the table has the job's own row too, this may be that row after another client's update.
+        recordRowsOnce();
+        return staged.isFoundAtPosition(letter) ? Origin.SUPERSEDED : Origin.UNKNOWN;
+    }
+
+    private void recordRowsOnce() {
+        if (hasRecordedRows) {
+            return;
+        }
+        try (CloseableIterable<DeadLetter> rows = reader.readDeadLetters(supersededEpochs.firstEpoch())) {
+            for (DeadLetter row : rows) {
+                EntryReference reference = committedEpochs.get().get(row.epoch());
+                if (reference != null && supersededEpochs.containsEpoch(row.epoch())) {
+                    findStaged(reference).ifPresent(staged -> staged.recordRow(row));
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read table " + reader.table().getName(), e);
+        }
+        hasRecordedRows = true;
+    }
+
+    private Optional<StagedDeadLetters> findStaged(EntryReference reference) {
+        return stagedByEpoch.computeIfAbsent(
+                reference.getEpoch(),
+                epoch -> StagedDeadLetters.readEpoch(reader.storage(), ledger.readEpoch(committed, reference)));
     }
 
     private Map<Long, EntryReference> readCommittedEpochs() {
@@ -107,23 +155,5 @@ final class DeadLetterClassifier {
                                 reader.job(), EntryReference.getDefaultInstance(), 0, committed))
                         .epochs(),
                 EntryReference::getEpoch);
-    }
-
-    /** Returns nothing if the epoch's files were deleted after their compaction. */
-    private Optional<ReplayedOffsets> readOffsets(DeadLetterLedger.Epoch epoch) {
-        ReplayedOffsets offsets = new ReplayedOffsets();
-        try {
-            Manifests.forEachDataFile(
-                    epoch.manifest().getManifest(),
-                    new ObjectStorageFileIO(reader.storage()),
-                    // Dead letters are staged under spec 0, which the table may no longer have.
-                    Map.of(0, PartitionSpec.unpartitioned()),
-                    file -> DeadLetter.readFile(
-                            new ScanFileIO(reader.storage()).newInputFile(file.location()),
-                            letter -> offsets.addRange(letter.slice(), letter.offset(), letter.offset() + 1)));
-            return Optional.of(offsets);
-        } catch (NotFoundException e) {
-            return Optional.empty();
-        }
     }
 }

@@ -21,6 +21,7 @@ import io.epochsink.table.commit.FieldIdentities;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.EpochManifestEncoder;
@@ -56,6 +57,10 @@ final class ReplayTarget {
     private final Consumer<TableRequest.Builder> sequencer;
     private final ReplayLedger ledger;
     private final Watermark watermark;
+
+    /** The latest descendant of {@link #watermark}. A batch names it, so that the committer reads few ledger entries. */
+    private Watermark verifiedWatermark;
+
     private LoadedTable table;
     private int endedLeaseCount;
     private ReplayLedger.History history;
@@ -75,6 +80,7 @@ final class ReplayTarget {
         if (watermark.isRolledBack()) {
             throw new InvalidJobException(table.describeRollback(spec.getTable(), spec.getName()));
         }
+        verifiedWatermark = watermark;
         history = readHistory();
     }
 
@@ -146,7 +152,8 @@ final class ReplayTarget {
                 job,
                 ReplayEntry.newBuilder()
                         .setJobUuid(watermark.jobUuid())
-                        .setJobEpoch(watermark.epoch())
+                        .setJobEpoch(verifiedWatermark.epoch())
+                        .setJobDigest(verifiedWatermark.digest())
                         .setBatch(history.batches().size() + 1L)
                         .setPreviousProperty(ReplayWatermark.readProperty(table.getMetadata(), job))
                         .addAllRolledBackSequenceNumbers(history.batches().stream()
@@ -212,6 +219,13 @@ final class ReplayTarget {
             Uninterruptibles.sleepUninterruptibly(LOAD_INTERVAL);
             loaded = loadTable(client);
         }
+        Optional<Watermark> loadedWatermark = loaded.findWatermark(spec.getName());
+        ledger.checkJobEpoch(
+                spec.getName(),
+                watermark.jobUuid(),
+                Ledger.createReference(verifiedWatermark.epoch(), verifiedWatermark.digest()),
+                loadedWatermark);
+        verifiedWatermark = loadedWatermark.orElseThrow();
         table = loaded;
         history = readHistory();
         return refusal.filter(reason -> readState.apply(table).equals(previousState));

@@ -5,6 +5,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.ReplayFiles;
+import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.Summaries;
@@ -19,7 +20,7 @@ import org.apache.iceberg.Snapshot;
 
 /** Adds a batch of replayed dead letters, and the job's {@link ReplayWatermark}, to a request. It blocks on storage. */
 public record ReplayAppender(ObjectStorage storage, Executor executor) {
-    /** Throws {@link InvalidJobException} unless the base has the replays from which the batch was selected. */
+    /** Throws {@link InvalidJobException} unless the base has the epochs and the replays from which the batch was selected. */
     void appendBatch(RequestBuilder request, ReplayBatch batch) {
         LoadedTable base = request.getBase();
         String job = batch.getJob();
@@ -72,6 +73,14 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
 
     /** The batch number does not show a replay by release 0.2.0, or that a rollback was undone. */
     private void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
+        if (!entry.getJobDigest().isEmpty()) {
+            new ReplayLedger(storage)
+                    .checkJobEpoch(
+                            job,
+                            entry.getJobUuid(),
+                            Ledger.createReference(entry.getJobEpoch(), entry.getJobDigest()),
+                            base.findWatermark(job));
+        }
         if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())
                 || hasRegainedBatch(base, job, entry)) {
             throw new InvalidJobException(

@@ -19,6 +19,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.Optional;
+import io.epochsink.table.api.Watermark;
+import io.epochsink.table.v1.EntryReference;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 
@@ -82,6 +85,21 @@ public final class ReplayLedger {
         return new History(batches, offsets, uncertainOffsets);
     }
 
+    /**
+     * Throws {@link InvalidJobException} unless the job's epochs in a table, which end at {@code watermark}, include {@code epoch}.
+     * After a restore the job reads its records again, and gives the same numbers to other epochs.
+     */
+    public void checkJobEpoch(String job, String jobUuid, EntryReference epoch, Optional<Watermark> watermark) {
+        if (watermark
+                .filter(head -> head.jobUuid().equals(jobUuid)
+                        && findAncestor(head, epoch.getEpoch()).equals(epoch))
+                .isEmpty()) {
+            throw new InvalidJobException(
+                    "The table was restored, or job %s restarted, during this replay: it lacks epoch %d, from which the dead letters were selected; it is safe to repeat the command"
+                            .formatted(job, epoch.getEpoch()));
+        }
+    }
+
     /** The ledger's directory is out of reach of other clients' orphan removal. */
     public ReplayBatch writeEntry(TableLocations locations, String job, ReplayEntry.Builder entry) {
         byte[] content =
@@ -102,11 +120,8 @@ public final class ReplayLedger {
     public ReplayEntry readEntry(String location, ByteString digest) {
         byte[] content = readObject(location);
         if (!Ledger.computeDigest(content).equals(digest)) {
-            DamagedFileException damage =
-                    new DamagedFileException(location, content, "the replay entry does not match its digest");
-            throw damage.isStoredObjectDamaged(storage)
-                    ? new InvalidJobException(String.valueOf(damage.getMessage()))
-                    : damage;
+            throw refuseIfStored(
+                    new DamagedFileException(location, content, "the replay entry does not match its digest"));
         }
         return StoredMessages.parseMessage(
                 location, ByteString.copyFrom(content), ReplayEntry.parser(), ReplayEntry::getFormatVersion);
@@ -139,6 +154,22 @@ public final class ReplayLedger {
                                 later.entry().getRolledBackSequenceNumbersList().contains(sequenceNumber))
                 : main.isRolledBack(sequenceNumber);
         return isRemoved && !main.isCherryPicked(batch);
+    }
+
+    private EntryReference findAncestor(Watermark head, long epoch) {
+        try {
+            return Ledger.openAt(storage, head.ledgerLocation())
+                    .findAncestor(Ledger.createReference(head.epoch(), head.digest()), epoch);
+        } catch (DamagedFileException damage) {
+            throw refuseIfStored(damage);
+        }
+    }
+
+    /** A damaged read can be repeated, but a damaged object must refuse the request, which would otherwise stay pending. */
+    private RuntimeException refuseIfStored(DamagedFileException damage) {
+        return damage.isStoredObjectDamaged(storage)
+                ? new InvalidJobException(String.valueOf(damage.getMessage()))
+                : damage;
     }
 
     private byte[] readObject(String location) {

@@ -7,12 +7,15 @@ import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.deadletter.DeadLetterBudget;
 import io.epochsink.table.deadletter.DeletedRowCounter;
+import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.SupersededEpochs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -113,11 +116,36 @@ class ChangedDeadLetterTableTest extends SequencedTableTest {
 
         assertThat(getCounts().getReplayedCount()).isEqualTo(1);
         assertThat(getCounts().hasDeletedCount()).isEqualTo(!hasOffsetList);
+        assertThat(countDeletedRows(new DeadLetterBudget(1 << 30))).hasSize(hasOffsetList ? 0 : 1);
+    }
+
+    /** A budget of no bytes takes one pass for each replayed row. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1 << 30})
+    void deletedCountDoesNotDependOnTheBudget(int heapBytes) {
+        publishEpoch();
+        Table table = fixture.loadDeadLetterTable();
+        table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        node.saveEpochs(job, job.prepareEpoch(job.stageEpoch(0, 3)));
+        waitForDeadLetters(6);
+        node.close();
+        // The first two offsets have live rows, and the third has none.
+        for (long offset : new long[] {4, 5, 1 << 20}) {
+            committer.commitRequest(
+                    TestReplays.stageReplay(fixture, (LoadedTable) committer.loadTable(), job, job.getName(), offset));
+        }
+
+        // Both writers use one slice name, so the 6 live rows have the offsets 4 to 6.
+        assertThat(countDeletedRows(new DeadLetterBudget(heapBytes))).containsValue(8L - 3 - 2);
+    }
+
+    private Map<String, Long> countDeletedRows(DeadLetterBudget budget) {
         LoadedTable deadLetters =
                 (LoadedTable) new TestCommitter(fixture.warehouse.openTable(DEAD_LETTER_TABLE)).loadTable();
-        assertThat(new DeletedRowCounter(fixture.storage, deadLetters, (LoadedTable) committer.loadTable())
-                        .countDeletedRows())
-                .hasSize(hasOffsetList ? 0 : 1);
+        return new DeletedRowCounter(
+                        fixture.storage, new ReplayLedger(fixture.storage), budget, deadLetters, (LoadedTable)
+                                committer.loadTable())
+                .countDeletedRows();
     }
 
     /** The head has the rows of epoch 2, although its ancestors have not published them. */

@@ -180,7 +180,7 @@ class RemovedSpecTest extends SequencedTableTest {
             TableClient client = new TableClient(catalog, fixture.storage, TableFixture.TABLE);
             var unused = new RequestAppender(
                             client,
-                            new ReplayAppender(fixture.storage, Runnable::run),
+                            new ReplayAppender(fixture.storage, new ReplayLedger(fixture.storage), Runnable::run),
                             (LoadedTable) client.loadTable(),
                             true)
                     .applyChange(request);

@@ -36,6 +36,50 @@ class StagedDeadLettersTest extends SequencedTableTest {
     }
 
     @Test
+    void commitsOfAnotherClientStartNoFurtherCopy() throws Exception {
+        try (var upload = fixture.simulator.addFault(Fault.hold(Target.PUT).forSubstring("/copies-"))) {
+            saveDeadLetters();
+            upload.waitUntilTriggered(1, TableFixture.TIMEOUT);
+            fixture.loadDeadLetterTable().newFastAppend().commit();
+            TableFixture.waitUntil(
+                    "the committer has loaded the other client's snapshot",
+                    () -> node.getTableStatus().getDeadLetterTable().getSnapshotCount() == 1);
+        }
+
+        waitForDeadLetters(TestJob.WRITER_COUNT);
+
+        assertThat(listCopies()).hasSize(1);
+    }
+
+    @Test
+    void copiesOfAnEndedTermAreDeleted() throws Exception {
+        var outage = fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forTable(DEAD_LETTER_TABLE));
+        saveDeadLetters();
+        outage.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        List<String> abandonedCopies = listCopies();
+        assertThat(abandonedCopies).hasSize(1);
+        restartNode(() -> {
+            // A call of the ended term that is still in flight must not commit its copies.
+            var refusal =
+                    fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forSubstring("epochsink.watermark."));
+            outage.close();
+            fixture.loadDeadLetterTable().newFastAppend().commit();
+            refusal.close();
+        });
+        waitForDeadLetters(TestJob.WRITER_COUNT);
+
+        enableMaintenance(fixture.loadDeadLetterTable());
+
+        TableFixture.waitUntil(
+                "the abandoned copies are deleted",
+                () -> abandonedCopies.stream().noneMatch(fixture::hasObject));
+    }
+
+    private List<String> listCopies() {
+        return fixture.listObjects(fixture.loadDeadLetterTable().location() + "/data/epochsink/copies-");
+    }
+
+    @Test
     void unpublishedDeadLettersSurviveTheRemovalOfTheirWatermark() {
         var outage = fixture.simulator.addFault(Fault.error(Target.COMMIT, 500).forTable(DEAD_LETTER_TABLE));
         saveDeadLetters();

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -22,23 +23,46 @@ final class BlockingCalls implements Executor, AutoCloseable {
     private final ExecutorService threads = new ThreadPoolExecutor(
             0, MAX_THREADS, 30, TimeUnit.SECONDS, new SynchronousQueue<>(), DaemonThreads.createFactory("table-io"));
 
-    /** The future fails with the exception that {@code call} threw, not with a wrapper. */
+    /** The future fails with the exception that {@code call} threw, not with a wrapper. Its timeout or cancellation interrupts the call. */
     <T> CompletableFuture<T> submitCall(Supplier<T> call) {
         return submitCallWithoutTimeout(call).orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
+    /** As {@link #submitCall}, for a call that keeps no progress, and stores a result that shortens the next call. It outlives its timeout. */
+    <T> CompletableFuture<T> submitUninterruptedCall(Supplier<T> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        var unused = submitCallWithoutTimeout(call).whenComplete((value, failure) -> {
+            if (failure == null) {
+                result.complete(value);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result.orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    }
+
     <T> CompletableFuture<T> submitCallWithoutTimeout(Supplier<T> call) {
         CompletableFuture<T> result = new CompletableFuture<>();
+        FutureTask<T> task = new FutureTask<>(call::get) {
+            // The task is complete first, so that the callbacks of the result run on an uninterrupted thread.
+            @Override
+            protected void set(T value) {
+                super.set(value);
+                result.complete(value);
+            }
+
+            @Override
+            protected void setException(Throwable failure) {
+                super.setException(failure);
+                result.completeExceptionally(
+                        failure instanceof CompletionException
+                                ? Objects.requireNonNullElse(failure.getCause(), failure)
+                                : failure);
+            }
+        };
+        var unused = result.whenComplete((value, failure) -> task.cancel(/* mayInterruptIfRunning= */ true));
         try {
-            threads.execute(() -> {
-                try {
-                    result.complete(call.get());
-                } catch (CompletionException e) {
-                    result.completeExceptionally(Objects.requireNonNullElse(e.getCause(), e));
-                } catch (RuntimeException | LinkageError e) {
-                    result.completeExceptionally(e);
-                }
-            });
+            threads.execute(task);
         } catch (RejectedExecutionException e) {
             result.completeExceptionally(e);
         }

@@ -30,18 +30,22 @@ import io.epochsink.table.commit.ReplayAppender;
 import io.epochsink.table.commit.StagedFileVerifier;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterAppender;
+import io.epochsink.table.deadletter.DeadLetterBudget;
 import io.epochsink.table.deadletter.DeletedRowCounter;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.JobRecord;
 import io.epochsink.table.ledger.JobRecordCache;
 import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.migration.JobRecordMigration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 
 /** The I/O of one Iceberg table for the duration of a sequencer's term. */
@@ -53,27 +57,35 @@ final class IcebergTableStore implements TableStore {
     private final JobRecordCache jobRecords;
     private final StagedFileVerifier verifier;
     private final DeadLetterAppender deadLetters;
+    private final DeadLetterBudget deadLetterBudget;
+    private final ReplayLedger replays;
     private final IcebergMaintenanceStore maintenance;
+
+    /** The unfinished calls that have no timeout, which end with the term. */
+    private final Queue<CompletableFuture<?>> longCalls = new ConcurrentLinkedQueue<>();
 
     IcebergTableStore(
             String table,
             CatalogClient catalog,
             BlockingCalls calls,
             SharedResources resources,
-            JobRecordCache jobRecords) {
+            JobRecordCache jobRecords,
+            DeadLetterBudget deadLetterBudget) {
+        this.deadLetterBudget = deadLetterBudget;
         this.jobRecords = jobRecords;
         this.catalog = catalog;
         this.resources = resources;
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
         verifier = new StagedFileVerifier(resources.storage(), calls);
-        deadLetters = new DeadLetterAppender(resources.storage());
+        deadLetters = new DeadLetterAppender(resources.storage(), deadLetterBudget, calls);
+        replays = new ReplayLedger(resources.storage());
         maintenance = new IcebergMaintenanceStore(client, calls, resources);
     }
 
     @Override
     public CompletableFuture<TableView> loadTable() {
-        return calls.submitCall(() -> {
+        return calls.submitUninterruptedCall(() -> {
             TableView view = client.loadTable();
             // Here, so that an invalid location fails the load, and the event loop finds the version computed.
             var unused = view.findVersion();
@@ -99,7 +111,7 @@ final class IcebergTableStore implements TableStore {
         };
         // A publication stores a file for each partition, so only its storage requests have timeouts.
         return intents.stream().anyMatch(CommitIntent.DeadLetters.class::isInstance)
-                ? calls.submitCallWithoutTimeout(build)
+                ? submitLongCall(build)
                 : calls.submitCall(build);
     }
 
@@ -151,7 +163,7 @@ final class IcebergTableStore implements TableStore {
     @Override
     public CompletableFuture<JobRecords> readJobRecords(TableView view, boolean migrates) {
         LoadedTable table = (LoadedTable) view;
-        return calls.submitCall(() -> {
+        return calls.submitUninterruptedCall(() -> {
             JobRecordStore records = client.openJobRecords(table, calls);
             JobRecordMigration migration = new JobRecordMigration(
                     table.getWatermarks().size() >= JobRecordCache.MIN_JOB_COUNT
@@ -211,9 +223,10 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public CompletableFuture<Map<String, Long>> countDeletedDeadLetters(TableView deadLetterView, TableView main) {
-        return calls.submitCallWithoutTimeout(
-                () -> new DeletedRowCounter(resources.storage(), (LoadedTable) deadLetterView, (LoadedTable) main)
-                        .countDeletedRows());
+        return submitLongCall(() -> new DeletedRowCounter(
+                        resources.storage(), replays, deadLetterBudget, (LoadedTable) deadLetterView, (LoadedTable)
+                                main)
+                .countDeletedRows());
     }
 
     @Override
@@ -223,8 +236,15 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public void close() {
-
+        longCalls.forEach(call -> call.cancel(/* mayInterruptIfRunning= */ true));
         maintenance.cancelOperations();
+    }
+
+    private <T> CompletableFuture<T> submitLongCall(Supplier<T> call) {
+        CompletableFuture<T> result = calls.submitCallWithoutTimeout(call);
+        longCalls.add(result);
+        var unused = result.whenComplete((value, failure) -> longCalls.removeIf(CompletableFuture::isDone));
+        return result;
     }
 
     /** A view caches these results, so the event loop need not compute them. */
@@ -239,7 +259,7 @@ final class IcebergTableStore implements TableStore {
 
     private IntentEncoder createEncoder(LoadedTable base, RequestOptions options) {
         IcebergRequestFormat.Services services = new IcebergRequestFormat.Services(
-                client, new ReplayAppender(resources.storage(), calls), deadLetters, resources);
+                client, new ReplayAppender(resources.storage(), replays, calls), deadLetters, resources);
         return new IntentEncoder(
                 base.getName(), base, new IcebergRequestFormat(services, base, options), IntentEncoder.Limits.DEFAULTS);
     }

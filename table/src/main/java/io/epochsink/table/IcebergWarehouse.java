@@ -27,6 +27,7 @@ import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.deadletter.DeadLetterBudget;
 import io.epochsink.table.definition.TableChecks;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.BranchEndReader;
@@ -36,6 +37,7 @@ import io.epochsink.table.ledger.JobRecord;
 import io.epochsink.table.ledger.JobRecordCache;
 import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.SavedPositionCache;
 import io.epochsink.table.maintenance.SharedResources;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MetadataUploader;
@@ -80,6 +82,9 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final PageVerifier pageVerifier;
     private final StoreVerifier storeVerifier;
     private final JobRecordCache jobRecords = new JobRecordCache();
+    private final SavedPositionCache savedPositions = new SavedPositionCache();
+    private final DeadLetterBudget deadLetterBudget =
+            new DeadLetterBudget(Runtime.getRuntime().maxMemory());
 
     /** The progress of each failed {@link #readLostOffsets}, until its caller repeats it. */
     private final Cache<OffsetSearch, BranchEndReader> failedSearches =
@@ -262,7 +267,10 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                 try {
                     positions.put(
                             job,
-                            client.openJobRecords((LoadedTable) view, calls).readSavedPosition(job, watermark));
+                            savedPositions.getOrRead(
+                                    watermark,
+                                    () -> client.openJobRecords((LoadedTable) view, calls)
+                                            .readSavedPosition(job, watermark)));
                 } catch (InvalidJobException e) {
                     // Otherwise a job's lost ledger would keep every other job of the table from adding a
                     // slice.
@@ -356,7 +364,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public TableStore openTable(String table) {
-        return new IcebergTableStore(table, catalog, calls, getTableResources(table), jobRecords);
+        return new IcebergTableStore(table, catalog, calls, getTableResources(table), jobRecords, deadLetterBudget);
     }
 
     @Override

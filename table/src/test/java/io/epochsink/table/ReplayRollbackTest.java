@@ -8,6 +8,8 @@ import io.epochsink.table.audit.AuditOptions;
 import io.epochsink.table.audit.TableAuditor;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.OffsetPartition;
+import io.epochsink.table.ledger.ReplayIndex;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.metadata.Lineage;
@@ -122,7 +124,7 @@ class ReplayRollbackTest extends SimulatedTableTest {
         assertThat(isReplayed()).isTrue();
         committer.commitEpochs(job, 2);
         assertThat(isReplayed()).isTrue();
-        assertThat(readHistory().uncertainOffsets().countOffsets()).isEqualTo(hasEarlierVersions ? 0 : 1);
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isEqualTo(hasEarlierVersions ? 0 : 1);
     }
 
     @Test
@@ -286,19 +288,19 @@ class ReplayRollbackTest extends SimulatedTableTest {
                 .set(ReplayWatermark.PROPERTY_PREFIX + job.getName(), location)
                 .commit();
         assertThat(isReplayed()).isTrue();
-        assertThat(readHistory().uncertainOffsets().countOffsets()).isEqualTo(1);
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isEqualTo(1);
 
         committer.commitRequest(TableRequest.newBuilder()
                 .setId("confirm")
                 .setConfirmsReplays(true)
                 .build());
-        assertThat(readHistory().uncertainOffsets().countOffsets()).isZero();
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isZero();
 
         fixture.loadTable().manageSnapshots().rollbackTo(epochSnapshotId).commit();
         committer.commitFence();
         removeSnapshot(replaySnapshotId);
         assertThat(isReplayed()).isTrue();
-        assertThat(readHistory().uncertainOffsets().countOffsets()).isEqualTo(1);
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isEqualTo(1);
     }
 
     private void removeSnapshot(long snapshotId) {
@@ -327,7 +329,11 @@ class ReplayRollbackTest extends SimulatedTableTest {
     }
 
     private boolean isReplayed() {
-        return readHistory().offsets().containsOffset("0", 0);
+        return readIndex().getOffsets().containsOffset("0", 0);
+    }
+
+    private ReplayIndex readIndex() {
+        return new ReplayIndex(new ReplayLedger(fixture.storage), readHistory(), OffsetPartition.ALL);
     }
 
     private ReplayLedger.History readHistory() {

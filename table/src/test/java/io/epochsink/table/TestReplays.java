@@ -18,6 +18,10 @@ final class TestReplays {
 
     /** Stages a batch of one row, for offset 0 of slice 0. */
     static TableRequest stageReplay(TableFixture fixture, LoadedTable base, TestJob job) {
+        return stageReplay(fixture, base, job, "0", 0);
+    }
+
+    static TableRequest stageReplay(TableFixture fixture, LoadedTable base, TestJob job, String slice, long offset) {
         TableMetadata table = base.getMetadata();
         TableLocations locations = TableLocations.readFrom(table);
         String jobUuid = job.getState().getUuid();
@@ -40,8 +44,8 @@ final class TestReplays {
                 .setBatch(batches.size() + 1L)
                 .setPreviousProperty(ReplayWatermark.readProperty(table, job.getName()))
                 .addSlices(ReplayedSlice.newBuilder()
-                        .setName("0")
-                        .addStartOffsets(0)
+                        .setName(slice)
+                        .addStartOffsets(offset)
                         .addRangeLengths(1))
                 .setData(manifest.description());
         batches.stream()

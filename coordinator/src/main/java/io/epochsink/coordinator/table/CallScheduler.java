@@ -109,6 +109,10 @@ final class CallScheduler {
     private final BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded;
     private @Nullable Attempt attempt;
     private @Nullable Prebuild prebuild;
+
+    /** The last build that copies dead letters. Its store keeps the copies, so a build on another base waits for it. */
+    private @Nullable CompletableFuture<BuildResult> publication;
+
     private long throttledUntilNanos;
     private String error = "";
     private boolean isBuildError;
@@ -228,6 +232,7 @@ final class CallScheduler {
 
     private boolean isCallDue(Attempt current, int jobCount) {
         return !current.building
+                && (publication == null || publication.isDone())
                 && context.loader.hasLoaded(current.settlingLoadNumber)
                 && context.alarm.checkOrArmDeadline(throttledUntilNanos)
                 && context.alarm.checkOrArmDeadline(current.retryNanos)
@@ -280,6 +285,9 @@ final class CallScheduler {
     private void sendWhenBuilt(Attempt current, Build build, Consumer<BuildResult> unbuiltHandler) {
         current.building = true;
         current.buildStartNanos = build.startNanos;
+        if (build.intents.stream().anyMatch(CommitIntent.DeadLetters.class::isInstance)) {
+            publication = build.result;
+        }
         context.loop.whenComplete(
                 build.result,
                 result -> {

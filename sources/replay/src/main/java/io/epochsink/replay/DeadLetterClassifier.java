@@ -1,9 +1,9 @@
 package io.epochsink.replay;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
-import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.InvalidJobException;
@@ -11,22 +11,20 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.deadletter.DeadLetterLedger;
 import io.epochsink.table.ledger.Ledger;
-import io.epochsink.table.ledger.ReplayedOffsets;
+import io.epochsink.table.ledger.OffsetPartition;
 import io.epochsink.table.metadata.JobWatermark;
-import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.SupersededEpochs;
-import io.epochsink.table.rows.ScanFileIO;
 import io.epochsink.table.v1.EntryReference;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.apache.iceberg.io.CloseableIterable;
-import com.google.common.collect.Multisets;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.CloseableIterable;
 
 /**
  * Tells the dead letters of a job's committed epochs from other rows with the job's name. Those are of an earlier job or
@@ -43,7 +41,7 @@ final class DeadLetterClassifier {
     private final DeadLetterReader reader;
     private final Watermark committed;
     private final DeadLetterLedger ledger;
-    private final Multiset<Long> rowCounts;
+    private final Supplier<Multiset<Long>> rowCounts = Suppliers.memoize(this::countRowsByEpoch)::get;
 
     /** No later committed epoch is in the dead-letter table. */
     private final long lastPublishedEpoch;
@@ -55,18 +53,20 @@ final class DeadLetterClassifier {
     private final Supplier<Map<Long, EntryReference>> committedEpochs =
             Suppliers.memoize(this::readCommittedEpochs)::get;
     private final Supplier<Long> ledgerFloor;
+    private final Supplier<Boolean> mayHaveTrimmedRowsInRange =
+            Suppliers.memoize(this::lacksTrimmedRowsOutsideRange)::get;
     private final Map<Long, Optional<StagedDeadLetters>> stagedByEpoch = new HashMap<>();
+    private OffsetPartition partition = OffsetPartition.ALL;
     private boolean hasRecordedRows;
 
     /** {@code committed} is from a load that followed that of the dead-letter table. */
-    DeadLetterClassifier(DeadLetterReader reader, Watermark committed) throws IOException {
+    DeadLetterClassifier(DeadLetterReader reader, Watermark committed) {
         this.reader = reader;
         this.committed = committed;
         LoadedTable table = reader.table();
         ledger = new DeadLetterLedger(reader.storage());
         ledgerFloor = Suppliers.memoize(() ->
                 Ledger.openAt(reader.storage(), committed.ledgerLocation()).readFloor())::get;
-        rowCounts = reader.countRowsByEpoch();
         lastPublishedEpoch = committed.deadLetterCount() == 0
                 ? 0
                 : ledger.readBacklog(DeadLetterBacklog.compareTables(reader.job(), committed, table)
@@ -79,9 +79,16 @@ final class DeadLetterClassifier {
                 && !reader.isChangedByOtherClients();
         SupersededEpochs recorded = SupersededEpochs.readFrom(table.getMetadata(), reader.job());
         // Release 0.2.0 replaced a watermark without recording its epochs.
-        supersededEpochs = published == null || rowCounts.size() > published.rowCount() + countRecordedRows(recorded)
+        supersededEpochs = published == null || countUnrecordedRows(recorded) > published.rowCount()
                 ? new SupersededEpochs(0, Long.MAX_VALUE)
                 : recorded;
+    }
+
+    /** {@link #findOrigin} then takes only dead letters of {@code next}. */
+    void selectPartition(OffsetPartition next) {
+        partition = next;
+        stagedByEpoch.clear();
+        hasRecordedRows = false;
     }
 
     Origin findOrigin(DeadLetter letter) {
@@ -93,25 +100,55 @@ final class DeadLetterClassifier {
         }
         EntryReference reference = committedEpochs.get().get(letter.epoch());
         if (reference == null) {
-            return letter.epoch() < ledgerFloor.get() ? Origin.UNKNOWN : Origin.SUPERSEDED;
+            return letter.epoch() < ledgerFloor.get() && mayHaveTrimmedRowsInRange.get()
+                    ? Origin.UNKNOWN
+                    : Origin.SUPERSEDED;
         }
         return findStaged(reference)
                 .map(staged -> compareWithStaged(letter, staged))
                 .orElseGet(() -> isComplete
-                                && rowCounts.count(letter.epoch())
-                                        == ledger.readEpoch(committed, reference).countDeadLetters()
+                                && rowCounts.get().count(letter.epoch())
+                                        == ledger.readEpoch(committed, reference)
+                                                .countDeadLetters()
                         ? Origin.COMMITTED
                         : Origin.UNKNOWN);
     }
 
-    /** Returns how many of the job's rows can be those that {@code recorded} counts. */
-    private long countRecordedRows(SupersededEpochs recorded) {
+    /** Returns the job's rows, less as many as can be those that {@code recorded} counts. */
+    private long countUnrecordedRows(SupersededEpochs recorded) {
+        LongSummaryStatistics inRange = new LongSummaryStatistics();
+        reader.forEachEpoch(epoch -> inRange.accept(recorded.containsEpoch(epoch) ? 1 : 0));
         // The count is an upper bound, so after a deletion it could hide rows that no property records.
         return reader.table().getLineage().rowCounts().countSurplusRows() > 0
-                ? 0
-                : Math.min(
-                        recorded.countRows(),
-                        Multisets.filter(rowCounts, recorded::containsEpoch).size());
+                ? inRange.getCount()
+                : inRange.getCount() - Math.min(recorded.countRows(), inRange.getSum());
+    }
+
+    /** Returns false if the rows outside {@link #supersededEpochs} are as many as the dead letters of the job's trimmed epochs. */
+    private boolean lacksTrimmedRowsOutsideRange() {
+        Optional<DeadLetterLedger.Epoch> oldest = committedEpochs.get().values().stream()
+                .min(Comparator.comparingLong(EntryReference::getEpoch))
+                .map(reference -> ledger.readEpoch(committed, reference));
+        long lastTrimmedEpoch = Math.min(
+                lastPublishedEpoch,
+                oldest.map(epoch -> epoch.reference().getEpoch() - 1).orElse(Long.MAX_VALUE));
+        LongAdder rowCount = new LongAdder();
+        reader.forEachEpoch(
+                epoch -> rowCount.add(epoch <= lastTrimmedEpoch && !supersededEpochs.containsEpoch(epoch) ? 1 : 0));
+        return rowCount.sum()
+                != oldest.map(epoch -> epoch.totalCount() - epoch.countDeadLetters())
+                        .orElse(committed.deadLetterCount());
+    }
+
+    /** Returns each epoch that the ledger has as often as it has rows. */
+    private Multiset<Long> countRowsByEpoch() {
+        Multiset<Long> epochs = HashMultiset.create();
+        reader.forEachEpoch(epoch -> {
+            if (committedEpochs.get().containsKey(epoch)) {
+                epochs.add(epoch);
+            }
+        });
+        return epochs;
     }
 
     private Origin compareWithStaged(DeadLetter letter, StagedDeadLetters staged) {
@@ -146,7 +183,8 @@ final class DeadLetterClassifier {
     private Optional<StagedDeadLetters> findStaged(EntryReference reference) {
         return stagedByEpoch.computeIfAbsent(
                 reference.getEpoch(),
-                epoch -> StagedDeadLetters.readEpoch(reader.storage(), ledger.readEpoch(committed, reference)));
+                epoch -> StagedDeadLetters.readEpoch(
+                        reader.storage(), ledger.readEpoch(committed, reference), partition));
     }
 
     private Map<Long, EntryReference> readCommittedEpochs() {

@@ -1,7 +1,5 @@
 package io.epochsink.replay;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.commit.LoadedTable;
@@ -10,7 +8,9 @@ import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.rows.ScanFileIO;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expressions;
@@ -26,13 +26,13 @@ record DeadLetterReader(LoadedTable table, ObjectStorage storage, String job) {
                 DeadLetter::fromRow);
     }
 
-    /** Returns each epoch as often as it has rows. */
-    Multiset<Long> countRowsByEpoch() throws IOException {
-        Multiset<Long> epochs = HashMultiset.create();
+    /** Passes the epoch of each row. */
+    void forEachEpoch(LongConsumer consumer) {
         try (CloseableIterable<Record> rows = startScan().select("job", "epoch").build()) {
-            rows.forEach(row -> epochs.add((Long) row.getField("epoch")));
+            rows.forEach(row -> consumer.accept((Long) row.getField("epoch")));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read table " + table.getName(), e);
         }
-        return epochs;
     }
 
     /** Returns whether other clients have changed the number of rows, or have delete files in the table. */

@@ -66,7 +66,12 @@ final class Replay {
         evolvedTable = target.getTable().getMetadata();
     }
 
-    Multiset<Result> replayDeadLetters(
+    /** Returns the results of all calls of {@link #replayDeadLetters}. */
+    Multiset<Result> getResults() {
+        return results;
+    }
+
+    void replayDeadLetters(
             Iterable<DeadLetter> letters,
             DeadLetterClassifier classifier,
             Predicate<DeadLetter> hasOtherSchemaFile,
@@ -90,7 +95,6 @@ final class Replay {
             }
         }
         flushInputs();
-        return results;
     }
 
     private void addInput(DeadLetter letter, Optional<byte[]> payload) throws IOException {

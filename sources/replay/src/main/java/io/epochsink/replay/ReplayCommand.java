@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.util.ByteBuffers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -107,13 +106,11 @@ public final class ReplayCommand implements Callable<Integer> {
                     spec, new TableClient(catalog, storage, spec.getTable()), storage, admin::runTableRequest);
             DeadLetterReader reader = new DeadLetterReader(deadLetters, storage, job);
             DeadLetterClassifier classifier = new DeadLetterClassifier(reader, target.getWatermark());
-            try (CloseableIterable<DeadLetter> letters =
-                    CloseableIterable.filter(reader.readDeadLetters(firstEpoch), isSelected)) {
-                if (isListing) {
-                    printUnreplayed(letters, target, classifier);
-                } else {
-                    printResults(replayDeadLetters(spec, letters, target, classifier));
-                }
+            PartitionedScan scan = new PartitionedScan(reader, target, classifier, firstEpoch, isSelected);
+            if (isListing) {
+                scan.forEachPass(letters -> printUnreplayed(letters, target, classifier));
+            } else {
+                printResults(replayDeadLetters(spec, scan));
             }
         }
         return 0;
@@ -195,9 +192,7 @@ public final class ReplayCommand implements Callable<Integer> {
                 SchemaFileTag.UNKNOWN_TEXT);
     }
 
-    private Multiset<Replay.Result> replayDeadLetters(
-            JobSpec spec, Iterable<DeadLetter> letters, ReplayTarget target, DeadLetterClassifier classifier)
-            throws IOException {
+    private Multiset<Replay.Result> replayDeadLetters(JobSpec spec, PartitionedScan scan) throws IOException {
         SourceOptions source = SourceSpecs.parseOptions(spec.getSource());
         checkArgument(
                 source instanceof KafkaOptions || source instanceof JsonlOptions,
@@ -211,21 +206,22 @@ public final class ReplayCommand implements Callable<Integer> {
         String currentTag =
                 formats.findSchemaFileTag(source).map(SchemaFileTag::getText).orElse("");
         PayloadEncoder payloads =
-                formats.createEncoder(source, target.getTable().getLayout(spec));
+                formats.createEncoder(source, scan.target().getTable().getLayout(spec));
         try (BatchEncoder encoder = new BatchEncoder(spec, formats);
                 RecordRestorer restorer =
                         source instanceof KafkaOptions kafka ? new RecordRestorer(kafka, kafkaProperties) : null) {
-            return new Replay(spec, target, encoder, isDryRun)
-                    .replayDeadLetters(
-                            letters,
-                            classifier,
-                            letter -> SchemaFileTag.parseText(letter.reason(), !currentTag.isEmpty())
-                                    .filter(tag -> !tag.equals(currentTag) && !reason.contains(tag))
-                                    .isPresent(),
-                            letter -> restorer == null
-                                    ? Optional.of(ByteBuffers.toByteArray(letter.value()))
-                                    : restorer.restoreRecord(letter.slice(), letter.offset(), letter.value())
-                                            .flatMap(payloads::encodeRecord));
+            Replay replay = new Replay(spec, scan.target(), encoder, isDryRun);
+            scan.forEachPass(letters -> replay.replayDeadLetters(
+                    letters,
+                    scan.classifier(),
+                    letter -> SchemaFileTag.parseText(letter.reason(), !currentTag.isEmpty())
+                            .filter(tag -> !tag.equals(currentTag) && !reason.contains(tag))
+                            .isPresent(),
+                    letter -> restorer == null
+                            ? Optional.of(ByteBuffers.toByteArray(letter.value()))
+                            : restorer.restoreRecord(letter.slice(), letter.offset(), letter.value())
+                                    .flatMap(payloads::encodeRecord)));
+            return replay.getResults();
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.epochsink.replay;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.admin.AdminException;
@@ -22,6 +23,8 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.OffsetPartition;
+import io.epochsink.table.ledger.ReplayIndex;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.EpochManifestEncoder;
@@ -38,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The job's table. It is read directly, and changed only through requests to its sequencer. Methods block. */
 final class ReplayTarget {
@@ -64,6 +68,9 @@ final class ReplayTarget {
     private LoadedTable table;
     private int endedLeaseCount;
     private ReplayLedger.History history;
+
+    /** Null until {@link #selectPartition}. */
+    private @Nullable ReplayIndex index;
 
     /** {@code sequencer} returns once a request is applied, and otherwise throws {@link AdminException}. */
     ReplayTarget(JobSpec spec, TableClient client, ObjectStorage storage, Consumer<TableRequest.Builder> sequencer) {
@@ -101,13 +108,20 @@ final class ReplayTarget {
         return table;
     }
 
+    /** Reads the replayed offsets of {@code partition}. {@link #isReplayed} and {@link #isUncertain} take only dead letters of that. */
+    void selectPartition(OffsetPartition partition) {
+        // The previous index must be collectable while the next is read.
+        index = null;
+        index = new ReplayIndex(ledger, history, partition);
+    }
+
     boolean isReplayed(DeadLetter letter) {
-        return history.offsets().containsOffset(letter.slice(), letter.offset());
+        return requireNonNull(index).getOffsets().containsOffset(letter.slice(), letter.offset());
     }
 
     /** Returns whether the batch that saved {@code letter} may be rolled back, and the snapshots that would show it have expired. */
     boolean isUncertain(DeadLetter letter) {
-        return history.uncertainOffsets().containsOffset(letter.slice(), letter.offset());
+        return requireNonNull(index).getUncertainOffsets().containsOffset(letter.slice(), letter.offset());
     }
 
     /** Returns the lease for the files of the next batch. */
@@ -228,6 +242,7 @@ final class ReplayTarget {
         verifiedWatermark = loadedWatermark.orElseThrow();
         table = loaded;
         history = readHistory();
+        requireNonNull(index).updateHistory(history);
         return refusal.filter(reason -> readState.apply(table).equals(previousState));
     }
 

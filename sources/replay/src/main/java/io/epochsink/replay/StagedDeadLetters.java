@@ -5,6 +5,7 @@ import com.google.common.hash.Hashing;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.deadletter.DeadLetterLedger;
+import io.epochsink.table.ledger.OffsetPartition;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.rows.ScanFileIO;
 import java.util.Arrays;
@@ -28,8 +29,9 @@ final class StagedDeadLetters {
         this.contentHashes = contentHashes.sorted().toArray();
     }
 
-    /** Returns nothing if the epoch's files were deleted after their publication. */
-    static Optional<StagedDeadLetters> readEpoch(ObjectStorage storage, DeadLetterLedger.Epoch epoch) {
+    /** Reads those in {@code partition}. Returns nothing if the epoch's files were deleted after their publication. */
+    static Optional<StagedDeadLetters> readEpoch(
+            ObjectStorage storage, DeadLetterLedger.Epoch epoch, OffsetPartition partition) {
         LongStream.Builder positionHashes = LongStream.builder();
         LongStream.Builder contentHashes = LongStream.builder();
         try {
@@ -39,8 +41,10 @@ final class StagedDeadLetters {
                     // Dead letters are staged under spec 0, which the table may no longer have.
                     Map.of(0, PartitionSpec.unpartitioned()),
                     file -> DeadLetter.readFile(new ScanFileIO(storage).newInputFile(file.location()), letter -> {
-                        positionHashes.add(hashPosition(letter).hash().asLong());
-                        contentHashes.add(hashContent(letter));
+                        if (partition.containsOffset(letter.slice(), letter.offset())) {
+                            positionHashes.add(hashPosition(letter).hash().asLong());
+                            contentHashes.add(hashContent(letter));
+                        }
                     }));
         } catch (NotFoundException e) {
             return Optional.empty();

@@ -64,7 +64,16 @@ class DeadLetterClassifierTest {
         fixture.trimLedger();
 
         assertThat(findOrigins(readCurrentLetters())).containsExactly(COMMITTED, COMMITTED);
-        assertThat(findOrigins(earlierLetters)).hasSize(2).doesNotContain(COMMITTED);
+        assertThat(findOrigins(earlierLetters)).containsExactly(SUPERSEDED, SUPERSEDED);
+    }
+
+    @Test
+    void rowsOfASharedEpochWithoutALedgerEntryAreUnknown() throws IOException {
+        fixture.saveDeadLetters();
+        fixture.saveEmptyEpoch();
+        fixture.trimLedger();
+
+        assertThat(findOrigins(readDeadLetters())).containsExactly(UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN);
     }
 
     private List<DeadLetterClassifier.Origin> findOrigins(List<DeadLetter> letters) throws IOException {

@@ -3,6 +3,8 @@ package io.epochsink.table.audit;
 import com.google.common.collect.Lists;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.OffsetPartition;
+import io.epochsink.table.ledger.ReplayIndex;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.JobWatermark;
@@ -16,16 +18,13 @@ final class ReplayAuditor {
     private ReplayAuditor() {}
 
     static Result auditReplays(ObjectStorage storage, LoadedTable table, String job, JobWatermark watermark) {
-        ReplayLedger.History history =
-                new ReplayLedger(storage).readHistory(table.getHistory(), job, watermark.jobUuid());
+        ReplayLedger ledger = new ReplayLedger(storage);
+        ReplayLedger.History history = ledger.readHistory(table.getHistory(), job, watermark.jobUuid());
         long totalRowCount = 0;
         long liveRowCount = 0;
         for (ReplayLedger.Batch batch : Lists.reverse(history.batches())) {
-            long rowCount = batch.entry().getData().getManifest().getAddedRowCount();
-            long offsetCount = batch.entry().getSlicesList().stream()
-                    .flatMap(slice -> slice.getRangeLengthsList().stream())
-                    .mapToLong(Long::longValue)
-                    .sum();
+            long rowCount = batch.header().rowCount();
+            long offsetCount = batch.header().offsetCount();
             totalRowCount += rowCount;
             liveRowCount += batch.isRolledBack() ? 0 : rowCount;
             if (rowCount != offsetCount || totalRowCount != batch.watermark().rowCount()) {
@@ -33,14 +32,15 @@ final class ReplayAuditor {
                         "job %s, replay batch %d: it has %d rows for %d offsets, and a total of %d rows, expected %d"
                                 .formatted(
                                         job,
-                                        batch.entry().getBatch(),
+                                        batch.watermark().batch(),
                                         rowCount,
                                         offsetCount,
                                         batch.watermark().rowCount(),
                                         totalRowCount));
             }
         }
-        long replayedCount = history.offsets().countOffsets();
+        ReplayIndex index = new ReplayIndex(ledger, history, OffsetPartition.ALL);
+        long replayedCount = index.getOffsets().countOffsets();
         if (liveRowCount > replayedCount) {
             throw new DiscrepancyException(
                     "job %s: %d dead letters were replayed twice".formatted(job, liveRowCount - replayedCount));
@@ -50,14 +50,16 @@ final class ReplayAuditor {
                     "job %s: %d dead letters were replayed, but its epochs have only %d; the others are of an earlier job or table, and may be in this one twice"
                             .formatted(job, replayedCount, watermark.deadLetterCount()));
         }
-        ReplayedOffsets allOffsets = new ReplayedOffsets();
-        history.offsets().toSlices().forEach(allOffsets::addSlice);
-        history.batches().forEach(batch -> batch.entry().getSlicesList().forEach(allOffsets::addSlice));
+        ReplayedOffsets rolledBackOffsets = new ReplayedOffsets();
+        history.batches().stream()
+                .filter(ReplayLedger.Batch::isRolledBack)
+                .flatMap(batch -> ledger.readSlices(batch).stream())
+                .forEach(slice -> rolledBackOffsets.addSlice(slice, OffsetPartition.ALL));
         return new Result(
-                history.offsets(),
+                index.getOffsets(),
                 totalRowCount - liveRowCount,
-                allOffsets.countOffsets() - replayedCount,
-                history.uncertainOffsets().countOffsets());
+                index.getOffsets().countMissingOffsets(rolledBackOffsets),
+                index.getUncertainOffsets().countOffsets());
     }
 
     /**

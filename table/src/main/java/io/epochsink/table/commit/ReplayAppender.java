@@ -19,12 +19,12 @@ import java.util.concurrent.Executor;
 import org.apache.iceberg.Snapshot;
 
 /** Adds a batch of replayed dead letters, and the job's {@link ReplayWatermark}, to a request. It blocks on storage. */
-public record ReplayAppender(ObjectStorage storage, Executor executor) {
+public record ReplayAppender(ObjectStorage storage, ReplayLedger ledger, Executor executor) {
     /** Throws {@link InvalidJobException} unless the base has the epochs and the replays from which the batch was selected. */
     void appendBatch(RequestBuilder request, ReplayBatch batch) {
         LoadedTable base = request.getBase();
         String job = batch.getJob();
-        ReplayEntry entry = new ReplayLedger(storage).readEntry(batch.getEntryLocation(), batch.getEntryDigest());
+        ReplayEntry entry = ledger.readEntry(batch.getEntryLocation(), batch.getEntryDigest());
         EpochAppender.checkManifest(base, entry.getData());
         checkSelection(base, job, entry);
         ManifestInfo manifest = entry.getData().getManifest();
@@ -74,12 +74,11 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
     /** The batch number does not show a replay by release 0.2.0, or that a rollback was undone. */
     private void checkSelection(LoadedTable base, String job, ReplayEntry entry) {
         if (!entry.getJobDigest().isEmpty()) {
-            new ReplayLedger(storage)
-                    .checkJobEpoch(
-                            job,
-                            entry.getJobUuid(),
-                            Ledger.createReference(entry.getJobEpoch(), entry.getJobDigest()),
-                            base.findWatermark(job));
+            ledger.checkJobEpoch(
+                    job,
+                    entry.getJobUuid(),
+                    Ledger.createReference(entry.getJobEpoch(), entry.getJobDigest()),
+                    base.findWatermark(job));
         }
         if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())
                 || hasRegainedBatch(base, job, entry)) {
@@ -92,9 +91,8 @@ public record ReplayAppender(ObjectStorage storage, Executor executor) {
     private boolean hasRegainedBatch(LoadedTable base, String job, ReplayEntry entry) {
         List<Long> rolledBack = entry.getRolledBackSequenceNumbersList();
         return !rolledBack.isEmpty()
-                && new ReplayLedger(storage)
-                        .readHistory(base.getHistory(), job, entry.getJobUuid()).batches().stream()
-                                .anyMatch(batch -> !batch.isRolledBack()
-                                        && rolledBack.contains(batch.watermark().sequenceNumber()));
+                && ledger.readHistory(base.getHistory(), job, entry.getJobUuid()).batches().stream()
+                        .anyMatch(batch -> !batch.isRolledBack()
+                                && rolledBack.contains(batch.watermark().sequenceNumber()));
     }
 }

@@ -1,9 +1,6 @@
 package io.epochsink.table.deadletter;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.Streams;
-import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
 import io.epochsink.table.api.DeadLetterBacklog;
@@ -21,27 +18,19 @@ import io.epochsink.table.metadata.SnapshotPosition;
 import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.metadata.migration.UnrecordedEarlierJobs;
 import io.epochsink.table.v1.EntryReference;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.Executor;
 import org.apache.iceberg.Snapshot;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Adds the dead letters that the ledger lists, and their watermarks, to a request for the dead-letter table. */
 public final class DeadLetterAppender {
-    private static final Logger LOG = LoggerFactory.getLogger(DeadLetterAppender.class);
-
-    /** A request takes no further epoch of a job after this many rows, which bounds the heap of {@link HeadRows}. */
-    private static final int MAX_ROW_COUNT = 200_000;
-
     private final ObjectStorage storage;
     private final DeadLetterLedger ledger;
+    private final DeadLetterCopier copier;
 
     /**
      * What a request publishes for one job.
@@ -73,9 +62,10 @@ public final class DeadLetterAppender {
         }
     }
 
-    public DeadLetterAppender(ObjectStorage storage) {
+    public DeadLetterAppender(ObjectStorage storage, DeadLetterBudget budget, Executor executor) {
         this.storage = storage;
         ledger = new DeadLetterLedger(storage);
+        copier = new DeadLetterCopier(storage, ledger, budget, executor);
     }
 
     /** Blocks on storage. */
@@ -83,11 +73,11 @@ public final class DeadLetterAppender {
         return ledger.readBacklog(job);
     }
 
-    /** Blocks on storage. */
+    /** Publishes the first epochs of at least one of {@code selections}. Blocks on storage, and for the budget. */
     public void appendDeadLetters(RequestBuilder request, List<DeadLetterSelection> selections) {
-        RowCopier copier = new RowCopier(storage, request.getBase());
-        List<Publication> publications = selections.stream()
-                .map(selection -> copyMissingRows(request, selection, copier))
+        CopiedRows copies = copier.copyRows(request, selections);
+        List<Publication> publications = copies.jobs().stream()
+                .map(rows -> createPublication(rows.findSelection(selections).orElseThrow(), rows))
                 .toList();
         Map<String, Long> epochsByJob = request.getBase().getPublishedEpochs().computeSummary(watermark -> {
             throw new IllegalStateException(
@@ -104,7 +94,7 @@ public final class DeadLetterAppender {
         }
         request.setPublishedEpochs(epochsByJob);
         Snapshot snapshot = request.addSnapshot(
-                SnapshotChange.createAppend(copier.finishManifest().stream().toList(), Map.of()));
+                SnapshotChange.createAppend(copies.manifest().stream().toList(), Map.of()));
         for (Publication publication : publications) {
             if (publication.job().isEarlierJob()) {
                 recordEarlierJob(request, publication, snapshot);
@@ -177,55 +167,11 @@ public final class DeadLetterAppender {
         request.setProperty(SupersededEpochs.PROPERTY_PREFIX + job, JsonProperties.formatValue(superseded));
     }
 
-    /** Copies the staged rows of {@code selection}. Of a rolled-back epoch it copies only those that the head lacks. */
-    private Publication copyMissingRows(RequestBuilder request, DeadLetterSelection selection, RowCopier copier) {
-        JobDeadLetters job = selection.job();
-        List<Epoch> epochs = readEpochs(selection);
-        List<Epoch> unpublished = epochs.stream()
-                .filter(epoch -> epoch.getNumber() > selection.backlog().commonEpoch())
+    private Publication createPublication(DeadLetterSelection selection, CopiedRows.JobRows rows) {
+        List<Epoch> epochs = rows.epochs().stream()
+                .map(epoch -> ledger.readEpoch(selection.job().committed(), epoch))
                 .toList();
-        HeadRows headRows = new HeadRows(
-                storage,
-                request,
-                job.job(),
-                unpublished.stream()
-                        .map(Epoch::getNumber)
-                        .filter(epoch -> epoch <= selection.lastRolledBackEpoch())
-                        .collect(Collectors.toCollection(TreeSet::new)));
-        long previousRowCount = copier.getRowCount();
-        Multiset<Long> rowCountsByEpoch = HashMultiset.create();
-        new StagedRows(storage).forEachRow(unpublished, row -> {
-            rowCountsByEpoch.add(HeadRows.getValue(row, DeadLetterTable.SCHEMA, "epoch", Long.class));
-            if (!headRows.removeRow(row)) {
-                copier.copyRow(row);
-            }
-        });
-        rowCountsByEpoch.addAll(headRows.countRowsByEpoch());
-        long lostRowCount = 0;
-        for (Epoch epoch : unpublished) {
-            long missingCount = epoch.countDeadLetters() - rowCountsByEpoch.count(epoch.getNumber());
-            if (missingCount > 0) {
-                LOG.error(
-                        "Job {}: {} dead letters of epoch {} are lost, because their staged files were deleted",
-                        job.job(),
-                        missingCount,
-                        epoch.getNumber());
-                lostRowCount += missingCount;
-            }
-        }
-        return new Publication(job, selection.backlog(), epochs, copier.getRowCount() - previousRowCount, lostRowCount);
-    }
-
-    private List<Epoch> readEpochs(DeadLetterSelection selection) {
-        List<Epoch> epochs = new ArrayList<>();
-        long rowCount = 0;
-        while (epochs.size() < selection.covered().size() && rowCount < MAX_ROW_COUNT) {
-            Epoch epoch = ledger.readEpoch(
-                    selection.job().committed(), selection.covered().get(epochs.size()));
-            epochs.add(epoch);
-            rowCount += epoch.getNumber() > selection.backlog().commonEpoch() ? epoch.countDeadLetters() : 0;
-        }
-        return epochs;
+        return new Publication(selection.job(), selection.backlog(), epochs, rows.addedRowCount(), rows.lostRowCount());
     }
 
     private JobWatermark createWatermark(LoadedTable base, Publication publication, Snapshot snapshot) {

@@ -1,9 +1,13 @@
 package io.epochsink.table.deadletter;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.ledger.OffsetPartition;
+import io.epochsink.table.ledger.ReplayIndex;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.ledger.ReplayedOffsets;
 import io.epochsink.table.metadata.JobWatermark;
@@ -15,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
@@ -24,7 +29,12 @@ import org.apache.iceberg.data.Record;
 import org.apache.iceberg.io.CloseableIterable;
 
 /** Compares the live rows of a dead-letter table with its watermarks, and with the replays of its main table. */
-public record DeletedRowCounter(ObjectStorage storage, LoadedTable deadLetters, LoadedTable main) {
+public record DeletedRowCounter(
+        ObjectStorage storage,
+        ReplayLedger replays,
+        DeadLetterBudget budget,
+        LoadedTable deadLetters,
+        LoadedTable main) {
     /** Iceberg's reader keeps the equality keys of a data file in the heap. */
     private static final int MAX_EQUALITY_KEY_COUNT = 500_000;
 
@@ -32,25 +42,32 @@ public record DeletedRowCounter(ObjectStorage storage, LoadedTable deadLetters, 
 
     private static final class JobRows {
         private final String jobUuid;
-        private final ReplayedOffsets replayed;
+        private final ReplayLedger.History replayHistory;
         private final SupersededEpochs superseded;
         private long deletedCount;
 
-        JobRows(JobWatermark published, ReplayedOffsets replayed, SupersededEpochs superseded) {
-            this.replayed = replayed;
+        JobRows(JobWatermark published, ReplayLedger.History replayHistory, SupersededEpochs superseded) {
+            this.replayHistory = replayHistory;
             this.superseded = superseded;
             jobUuid = published.jobUuid();
-            deletedCount = published.deadLetterCount() - replayed.countOffsets();
+            deletedCount = published.deadLetterCount();
         }
     }
 
-    /** See {@link io.epochsink.table.api.TableStore#countDeletedDeadLetters}. Blocks on storage. */
+    /** See {@link io.epochsink.table.api.TableStore#countDeletedDeadLetters}. Blocks on storage, and for the budget. */
     public Map<String, Long> countDeletedRows() {
+        return budget.runScan(this::countRowsByUuid);
+    }
+
+    private Map<String, Long> countRowsByUuid() {
         Map<String, JobRows> jobs = readJobs();
         // The replay watermark omits the offsets of release 0.2.0, and nothing shows whether main still has their rows.
-        jobs.entrySet()
-                .removeIf(job -> main.findReplayedCount(job.getKey(), job.getValue().jobUuid).stream()
-                        .anyMatch(count -> count != job.getValue().replayed.countOffsets()));
+        jobs.entrySet().removeIf(job -> {
+            ReplayLedger.History history = job.getValue().replayHistory;
+            return main.findReplayedCount(job.getKey(), job.getValue().jobUuid).stream()
+                    .anyMatch(count -> count != history.countLiveRows()
+                            || !history.offsetListLocation().isEmpty());
+        });
         Map<String, Long> countsByUuid = new TreeMap<>();
         if (deadLetters.findDeletionState().isEmpty()) {
             Map<String, JobRows> completeJobs =
@@ -62,13 +79,17 @@ public record DeletedRowCounter(ObjectStorage storage, LoadedTable deadLetters, 
             return countsByUuid;
         }
         Table table = ScanFileIO.openTable(storage, deadLetters.getName(), deadLetters.getMetadata());
-        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles();
-                CloseableIterable<Record> rows =
-                        IcebergGenerics.read(table).select(COLUMNS).build()) {
+        long replayedCount = jobs.values().stream()
+                .mapToLong(job -> job.replayHistory.countLiveRows())
+                .sum();
+        try (CloseableIterable<FileScanTask> tasks = table.newScan().planFiles()) {
             if (!Streams.stream(tasks).allMatch(DeletedRowCounter::isReadable)) {
                 return countsByUuid;
             }
-            rows.forEach(row -> subtractRow(jobs, row));
+            for (OffsetPartition partition :
+                    OffsetPartition.listPartitions(replayedCount, budget.getMaxOffsetCount())) {
+                subtractPartition(table, jobs, partition);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read table " + deadLetters.getName(), e);
         }
@@ -87,25 +108,41 @@ public record DeletedRowCounter(ObjectStorage storage, LoadedTable deadLetters, 
                         job,
                         new JobRows(
                                 published,
-                                new ReplayLedger(storage)
-                                        .readHistory(main.getHistory(), job, published.jobUuid())
-                                        .offsets(),
+                                replays.readHistory(main.getHistory(), job, published.jobUuid()),
                                 SupersededEpochs.readFrom(deadLetters.getMetadata(), job))));
         return jobs;
     }
 
-    private static void subtractRow(Map<String, JobRows> jobs, Record row) {
-        String name = (String) row.getField("job");
-        JobRows job = jobs.get(name);
-        if (job == null) {
-            return;
-        }
-        if (job.superseded.containsEpoch((Long) row.getField("epoch"))) {
-            // The row may be of an earlier job, or from before a restore.
-            jobs.remove(name);
-        } else if (!job.replayed.containsOffset(
-                (String) row.getField("slice_name"), (Long) row.getField("source_offset"))) {
-            job.deletedCount--;
+    /** Subtracts the dead letters of {@code partition} that are replayed or live. */
+    private void subtractPartition(Table table, Map<String, JobRows> jobs, OffsetPartition partition)
+            throws IOException {
+        Map<String, ReplayedOffsets> replayedByJob = new HashMap<>();
+        jobs.forEach((name, job) -> {
+            ReplayedOffsets replayed = new ReplayIndex(replays, job.replayHistory, partition).getOffsets();
+            job.deletedCount -= replayed.countOffsets();
+            replayedByJob.put(name, replayed);
+        });
+        try (CloseableIterable<Record> rows =
+                IcebergGenerics.read(table).select(COLUMNS).build()) {
+            for (Record row : rows) {
+                if (Thread.currentThread().isInterrupted()) {
+                    throw new CancellationException("Interrupted while reading table " + deadLetters.getName());
+                }
+                String name = (String) row.getField("job");
+                JobRows job = jobs.get(name);
+                if (job == null) {
+                    continue;
+                }
+                String slice = (String) row.getField("slice_name");
+                long offset = (Long) row.getField("source_offset");
+                if (job.superseded.containsEpoch((Long) row.getField("epoch"))) {
+                    // The row may be of an earlier job, or from before a restore.
+                    jobs.remove(name);
+                } else if (partition.containsOffset(slice, offset)
+                        && !requireNonNull(replayedByJob.get(name)).containsOffset(slice, offset)) {
+                    job.deletedCount--;
+                }
+            }
         }
     }
 

@@ -39,7 +39,7 @@ import org.apache.iceberg.types.Types;
 final class RowCopier {
     private static final int MAX_BUFFERED_BYTES = 16 << 20;
     /** The heap of a row without its {@code raw_bytes} and {@code reason}. */
-    private static final int ROW_OVERHEAD_BYTES = 400;
+    static final int ROW_OVERHEAD_BYTES = 400;
 
     private static final Prefetcher.Window UPLOAD_WINDOW = new Prefetcher.Window(32, MAX_BUFFERED_BYTES);
 
@@ -47,6 +47,8 @@ final class RowCopier {
 
     private final ObjectStorage storage;
     private final LoadedTable base;
+    private final long lease;
+    private final DeadLetterBudget.Reservation memory;
     private final PartitionSpec spec;
     private final PartitionKey partition;
     private final Map<PartitionKey, List<Record>> rowsByPartition = new LinkedHashMap<>();
@@ -54,7 +56,10 @@ final class RowCopier {
     private long bufferedBytes;
     private long rowCount;
 
-    RowCopier(ObjectStorage storage, LoadedTable base) {
+    /** {@code lease} is the last sequence number on which the files may be committed. */
+    RowCopier(ObjectStorage storage, LoadedTable base, long lease, DeadLetterBudget.Reservation memory) {
+        this.lease = lease;
+        this.memory = memory;
         this.storage = storage;
         this.base = base;
         spec = base.getMetadata().spec();
@@ -71,8 +76,7 @@ final class RowCopier {
         if (copies.isEmpty()) {
             return Optional.empty();
         }
-        InMemoryOutputFile output = new InMemoryOutputFile(base.getLocations()
-                .createCopiedManifestLocation(base.getMetadata().lastSequenceNumber()));
+        InMemoryOutputFile output = new InMemoryOutputFile(base.getLocations().createCopiedManifestLocation(lease));
         ManifestWriter<DataFile> writer = Manifests.createWriter(spec, output);
         try (writer) {
             copies.forEach(writer::add);
@@ -100,6 +104,7 @@ final class RowCopier {
         bufferedBytes += ROW_OVERHEAD_BYTES
                 + ((ByteBuffer) row.getField("raw_bytes")).remaining()
                 + (long) ((String) row.getField("reason")).length();
+        memory.ensureCapacity(bufferedBytes);
         if (bufferedBytes >= MAX_BUFFERED_BYTES) {
             writeBufferedRows();
         }
@@ -186,8 +191,7 @@ final class RowCopier {
     }
 
     private EncodedFile encodeFile(PartitionKey key, List<Record> rows) {
-        InMemoryOutputFile content = new InMemoryOutputFile(
-                base.getLocations().createCopiedFileLocation(base.getMetadata().lastSequenceNumber()));
+        InMemoryOutputFile content = new InMemoryOutputFile(base.getLocations().createCopiedFileLocation(lease));
         try {
             DataWriter<Record> writer = Parquet.writeData(content)
                     .schema(DeadLetterTable.SCHEMA)

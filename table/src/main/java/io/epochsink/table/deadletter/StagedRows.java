@@ -25,13 +25,15 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the files in which writers have staged dead letters. Methods block. */
-record StagedRows(ObjectStorage storage) {
+record StagedRows(ObjectStorage storage, DeadLetterBudget.Reservation memory) {
     private static final Logger LOG = LoggerFactory.getLogger(StagedRows.class);
-    private static final Prefetcher.Window DOWNLOAD_WINDOW = new Prefetcher.Window(32, 32 << 20);
+    private static final Prefetcher.Window DOWNLOAD_WINDOW = new Prefetcher.Window(32, 16 << 20);
     private static final Map<Integer, PartitionSpec> STAGED_SPECS = Map.of(0, PartitionSpec.unpartitioned());
 
     /** Passes the rows of {@code epochs} to {@code consumer}, on the calling thread. It skips deleted and truncated files. */
@@ -46,7 +48,10 @@ record StagedRows(ObjectStorage storage) {
             try (var downloads =
                     new Prefetcher<>(files, DataFile::fileSizeInBytes, this::openFile, DOWNLOAD_WINDOW, threads)) {
                 for (int index = 0; index < files.size(); index++) {
-                    downloads.takeNext().ifPresent(file -> readRows(file, DeadLetterTable.SCHEMA, consumer));
+                    downloads.takeNext().ifPresent(file -> {
+                        reserveDecodedBytes(file);
+                        readRows(file, DeadLetterTable.SCHEMA, consumer);
+                    });
                 }
             }
         } finally {
@@ -57,6 +62,21 @@ record StagedRows(ObjectStorage storage) {
     static void readRows(StoredParquetFile file, Schema projection, Consumer<StructLike> consumer) {
         try (RowReader rows = new RowReader(file, projection)) {
             rows.forEachRemaining(consumer);
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read the dead letters of " + file, e);
+        }
+    }
+
+    /** Only the footer shows that a small file has megabytes of compressible records. */
+    private void reserveDecodedBytes(StoredParquetFile file) {
+        if (memory.isLarge()) {
+            return;
+        }
+        try (ParquetFileReader reader = file.openReader(options -> options)) {
+            memory.ensureCapacity(reader.getRowGroups().stream()
+                    .flatMap(rowGroup -> rowGroup.getColumns().stream())
+                    .mapToLong(ColumnChunkMetaData::getTotalUncompressedSize)
+                    .sum());
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot read the dead letters of " + file, e);
         }

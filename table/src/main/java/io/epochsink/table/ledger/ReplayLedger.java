@@ -1,51 +1,67 @@
 package io.epochsink.table.ledger;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.ReplayBatch;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MainHistory;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.StoredMessages;
 import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.ReplayEntry;
+import io.epochsink.table.v1.ReplayedSlice;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.Optional;
-import io.epochsink.table.api.Watermark;
-import io.epochsink.table.v1.EntryReference;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /**
- * The chain of the batches in which one job's dead letters were replayed. It is never trimmed. Methods block, and throw
+ * The chain of the batches in which one job's dead letters were replayed. It is never trimmed. Methods are thread-safe. They block, and throw
  * {@link InvalidJobException} if an entry is missing, since nothing else tells which dead letters the table has.
  */
 public final class ReplayLedger {
-    /** A committed entry, and the watermark that its commit stored. */
-    public record Batch(ReplayWatermark watermark, ReplayEntry entry, boolean isRolledBack) {}
+    /** A {@link ReplayEntry} without its offsets and its manifest. */
+    public record Header(
+            String previousProperty, List<Long> rolledBackSequenceNumbers, long rowCount, long offsetCount) {}
 
     /**
-     * The replays in one version of a table.
+     * A committed entry, and the watermark that its commit stored.
+     *
+     * @param isUncertain whether {@code main} is neither proven nor confirmed to have its rows
+     */
+    public record Batch(ReplayWatermark watermark, Header header, boolean isRolledBack, boolean isUncertain) {}
+
+    /**
+     * The replays in one version of a table. {@link ReplayIndex} reads their offsets.
      *
      * @param batches newest first
-     * @param offsets those that release 0.2.0 replayed, and those of the batches that are not rolled back
-     * @param uncertainOffsets those of {@code offsets} whose rows {@code main} is neither proven nor confirmed to have
+     * @param offsetListLocation that of the offsets that release 0.2.0 replayed; empty if there are none
+     * @param isConfirmed whether an operator has confirmed that {@code main} has their rows
      */
-    public record History(List<Batch> batches, ReplayedOffsets offsets, ReplayedOffsets uncertainOffsets) {}
+    public record History(List<Batch> batches, String offsetListLocation, boolean isConfirmed) {
+        /** Returns the rows of the batches that are not rolled back. */
+        public long countLiveRows() {
+            return batches.stream()
+                    .filter(batch -> !batch.isRolledBack())
+                    .mapToLong(batch -> batch.header().rowCount())
+                    .sum();
+        }
+    }
 
     private static final String DIRECTORY = "/replays/";
 
     private final ObjectStorage storage;
-    private final Map<String, ReplayEntry> entriesByDigest = new HashMap<>();
+    private final Map<String, Header> headersByDigest = new ConcurrentHashMap<>();
 
     public ReplayLedger(ObjectStorage storage) {
         this.storage = storage;
@@ -56,33 +72,24 @@ public final class ReplayLedger {
         List<Batch> batches = new ArrayList<>();
         String property = ReplayWatermark.readProperty(table, job);
         ReplayWatermark watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
-        while (watermark.batch() > 0) {
-            String location = watermark.ledger();
-            ReplayEntry entry = entriesByDigest.computeIfAbsent(
-                    watermark.digest(), digest -> readEntry(location, ByteString.fromHex(digest)));
-            batches.add(new Batch(watermark, entry, isRolledBack(main, watermark, batches)));
-            property = entry.getPreviousProperty();
-            watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
-        }
-        ReplayedOffsets offsets =
-                ReplayWatermark.isOffsetListLocation(property) ? readOffsetList(property) : new ReplayedOffsets();
-        ReplayedOffsets uncertainOffsets = new ReplayedOffsets();
         long confirmedAt = main.acceptances().replaysConfirmedAt();
         boolean isConfirmed = confirmedAt > 0 && main.isProvenAncestor(confirmedAt);
-        // Release 0.2.0 did not record the snapshot of a replay.
-        if (!isConfirmed) {
-            offsets.toSlices().forEach(uncertainOffsets::addSlice);
-        }
-        for (Batch batch : Iterables.filter(batches, batch -> !batch.isRolledBack())) {
-            batch.entry().getSlicesList().forEach(offsets::addSlice);
-            long sequenceNumber = batch.watermark().sequenceNumber();
-            if (!(isConfirmed && sequenceNumber < confirmedAt)
+        while (watermark.batch() > 0) {
+            Header header = readHeader(watermark);
+            long sequenceNumber = watermark.sequenceNumber();
+            boolean isUncertain = !(isConfirmed && sequenceNumber < confirmedAt)
                     && !main.isProvenAncestor(sequenceNumber)
-                    && !main.isCherryPicked(batch.watermark())) {
-                batch.entry().getSlicesList().forEach(uncertainOffsets::addSlice);
-            }
+                    && !main.isCherryPicked(watermark);
+            batches.add(new Batch(watermark, header, isRolledBack(main, watermark, batches), isUncertain));
+            property = header.previousProperty();
+            watermark = ReplayWatermark.parseProperty(job, jobUuid, property);
         }
-        return new History(batches, offsets, uncertainOffsets);
+        return new History(batches, ReplayWatermark.isOffsetListLocation(property) ? property : "", isConfirmed);
+    }
+
+    /** Returns the offsets of {@code batch}. */
+    public List<ReplayedSlice> readSlices(Batch batch) {
+        return readEntry(batch.watermark()).getSlicesList();
     }
 
     /**
@@ -151,9 +158,30 @@ public final class ReplayLedger {
         boolean isRemoved = lacksRecord
                 ? laterBatches.stream()
                         .anyMatch(later ->
-                                later.entry().getRolledBackSequenceNumbersList().contains(sequenceNumber))
+                                later.header().rolledBackSequenceNumbers().contains(sequenceNumber))
                 : main.isRolledBack(sequenceNumber);
         return isRemoved && !main.isCherryPicked(batch);
+    }
+
+    private Header readHeader(ReplayWatermark batch) {
+        Header header = headersByDigest.get(batch.digest());
+        if (header == null) {
+            ReplayEntry entry = readEntry(batch);
+            header = new Header(
+                    entry.getPreviousProperty(),
+                    entry.getRolledBackSequenceNumbersList(),
+                    entry.getData().getManifest().getAddedRowCount(),
+                    entry.getSlicesList().stream()
+                            .flatMap(slice -> slice.getRangeLengthsList().stream())
+                            .mapToLong(Long::longValue)
+                            .sum());
+            headersByDigest.put(batch.digest(), header);
+        }
+        return header;
+    }
+
+    private ReplayEntry readEntry(ReplayWatermark batch) {
+        return readEntry(batch.ledger(), ByteString.fromHex(batch.digest()));
     }
 
     private EntryReference findAncestor(Watermark head, long epoch) {

@@ -4,22 +4,20 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.epochsink.table.v1.ReplayedSlice;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 
-/** The source offsets of a job's dead letters that were saved by a replay. */
+/** The source offsets of a job's dead letters that were saved by a replay. Not thread-safe, even for reads. */
 public final class ReplayedOffsets {
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private final Map<String, RangeSet<Long>> offsetsBySlice = new TreeMap<>();
+    private final Map<String, OffsetRanges> offsetsBySlice = new TreeMap<>();
 
     /** Parses the record of release 0.2.0: {@code {"format_version": 1, "slices": {NAME: [[START, END], ...]}}}, whose ranges are half-open. */
     static ReplayedOffsets parseJson(byte[] json) throws IOException {
@@ -40,45 +38,56 @@ public final class ReplayedOffsets {
         List<ReplayedSlice> slices = new ArrayList<>();
         offsetsBySlice.forEach((name, offsets) -> {
             ReplayedSlice.Builder slice = ReplayedSlice.newBuilder().setName(name);
-            offsets.asRanges()
-                    .forEach(range -> slice.addStartOffsets(range.lowerEndpoint())
-                            .addRangeLengths(range.upperEndpoint() - range.lowerEndpoint()));
+            offsets.forEachRange((start, end) -> slice.addStartOffsets(start).addRangeLengths(end - start));
             slices.add(slice.build());
         });
         return slices;
     }
 
     public long countOffsets() {
-        return offsetsBySlice.values().stream()
-                .flatMap(offsets -> offsets.asRanges().stream())
-                .mapToLong(range -> range.upperEndpoint() - range.lowerEndpoint())
-                .sum();
+        long[] count = {0};
+        offsetsBySlice.values().forEach(offsets -> offsets.forEachRange((start, end) -> count[0] += end - start));
+        return count[0];
     }
 
-    public void addSlice(ReplayedSlice slice) {
+    /** Adds the offsets of {@code slice} that are in {@code partition}. */
+    public void addSlice(ReplayedSlice slice, OffsetPartition partition) {
         for (int index = 0; index < slice.getStartOffsetsCount(); index++) {
-            addRange(
+            partition.filterRange(
                     slice.getName(),
                     slice.getStartOffsets(index),
-                    slice.getStartOffsets(index) + slice.getRangeLengths(index));
+                    slice.getStartOffsets(index) + slice.getRangeLengths(index),
+                    (start, end) -> addRange(slice.getName(), start, end));
         }
     }
 
     public boolean containsOffset(String slice, long offset) {
-        RangeSet<Long> offsets = offsetsBySlice.get(slice);
-        return offsets != null && offsets.contains(offset);
+        return containsRange(slice, offset, offset + 1);
     }
 
     public boolean containsAll(ReplayedOffsets other) {
-        return other.offsetsBySlice.entrySet().stream()
-                .allMatch(slice -> offsetsBySlice
-                        .getOrDefault(slice.getKey(), TreeRangeSet.create())
-                        .enclosesAll(slice.getValue()));
+        return countMissingOffsets(other) == 0;
+    }
+
+    /** Returns how many offsets of {@code other} this lacks. */
+    public long countMissingOffsets(ReplayedOffsets other) {
+        long[] count = {0};
+        other.offsetsBySlice.forEach((slice, offsets) -> offsets.forEachRange((start, end) -> {
+            if (!containsRange(slice, start, end)) {
+                count[0] += LongStream.range(start, end)
+                        .filter(offset -> !containsOffset(slice, offset))
+                        .count();
+            }
+        }));
+        return count[0];
     }
 
     public void addRange(String slice, long startOffset, long endOffset) {
-        offsetsBySlice
-                .computeIfAbsent(slice, unused -> TreeRangeSet.create())
-                .add(Range.closedOpen(startOffset, endOffset));
+        offsetsBySlice.computeIfAbsent(slice, unused -> new OffsetRanges()).addRange(startOffset, endOffset);
+    }
+
+    private boolean containsRange(String slice, long startOffset, long endOffset) {
+        OffsetRanges offsets = offsetsBySlice.get(slice);
+        return offsets != null && offsets.containsRange(startOffset, endOffset);
     }
 }

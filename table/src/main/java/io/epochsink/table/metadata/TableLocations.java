@@ -42,6 +42,10 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
     private static final String FINAL_FILE_SUFFIX = "-f.parquet";
     private static final String LIST_DIRECTORY = "lists-";
     private static final String COPY_DIRECTORY = "copies-";
+
+    /** Follows the number in a copy's name if that is a lease, and not the sequence number of its only base as before release 0.6.0. */
+    private static final String LEASE_MARKER = "-0-";
+
     private static final String REWRITE_DIRECTORY = "rewrites-";
     private static final Pattern OWN_NAME = Pattern.compile(
             "/epochsink/(?:([0-9a-fA-F-]{36})/epochsink/)?([^/]+)/[0-9a-f]{2}/([0-9]{1,18})-[0-9a-f-]+\\.(?:parquet|avro)$");
@@ -143,12 +147,12 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
         return getOwnMetadataDirectory() + LIST_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".avro";
     }
 
-    public String createCopiedManifestLocation(long baseSequenceNumber) {
-        return getOwnMetadataDirectory() + COPY_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".avro";
+    public String createCopiedManifestLocation(long lease) {
+        return getOwnMetadataDirectory() + COPY_DIRECTORY + tableUuid + createName(lease + LEASE_MARKER) + ".avro";
     }
 
-    public String createCopiedFileLocation(long baseSequenceNumber) {
-        return getOwnDataDirectory() + COPY_DIRECTORY + tableUuid + createName(baseSequenceNumber + "-") + ".parquet";
+    public String createCopiedFileLocation(long lease) {
+        return getOwnDataDirectory() + COPY_DIRECTORY + tableUuid + createName(lease + LEASE_MARKER) + ".parquet";
     }
 
     public String createRewrittenManifestLocation(long maxBaseSequenceNumber, int level) {
@@ -196,7 +200,11 @@ public record TableLocations(String tableUuid, String data, String metadata, Str
             return Optional.of(new FileName(Strings.nullToEmpty(name.group(1)), new StoredFile.RewriteFile(number)));
         }
         if (group.startsWith(COPY_DIRECTORY)) {
-            return Optional.of(new FileName(groupUuid, new StoredFile.CopiedFile(number)));
+            return Optional.of(new FileName(
+                    groupUuid,
+                    location.startsWith(LEASE_MARKER, name.end(3))
+                            ? new StoredFile.RewriteFile(number)
+                            : new StoredFile.CopiedFile(number)));
         }
         return Optional.of(
                 group.startsWith(REWRITE_DIRECTORY)

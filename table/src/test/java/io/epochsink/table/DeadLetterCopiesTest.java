@@ -1,0 +1,167 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.storage.DeadLetterTable;
+import io.epochsink.table.api.BuildResult;
+import io.epochsink.table.api.CommitIntent;
+import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.RequestFormat;
+import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.StoredFile;
+import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.LoadedTable;
+import io.epochsink.table.commit.TableClient;
+import io.epochsink.table.deadletter.DeadLetterAppender;
+import io.epochsink.table.deadletter.DeadLetterBudget;
+import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import org.apache.iceberg.data.IcebergGenerics;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files into which a publication copies dead letters. Each test starts with two unpublished ones. */
+class DeadLetterCopiesTest extends SimulatedTableTest {
+    private static final String DEAD_LETTER_TABLE = DeadLetterTable.getTableName(TableFixture.TABLE);
+
+    private TestJob job;
+    private TestCommitter publisher;
+
+    @BeforeEach
+    void saveFirstEpoch() {
+        job = startJob();
+        publisher = new TestCommitter(fixture.warehouse.openTable(DEAD_LETTER_TABLE));
+        saveDeadLetters();
+    }
+
+    @AfterEach
+    void closePublisher() {
+        publisher.store().close();
+    }
+
+    @Test
+    void copiesAreReusedAfterAFailedCommitAndOnAnotherBase() {
+        buildWithoutCommit();
+        List<String> copies = listCopies();
+        buildWithoutCommit();
+        fixture.loadDeadLetterTable().newFastAppend().commit();
+        saveDeadLetters();
+
+        publisher.commitBatch(planPublication());
+
+        assertThat(listCopies()).isEqualTo(copies);
+        assertThat(readEpochs()).containsExactly(1L, 1L);
+
+        publisher.commitBatch(planPublication());
+
+        assertThat(readEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"deletion", "revocation", "spec"})
+    void invalidCopiesAreReplaced(String change) {
+        buildWithoutCommit();
+        List<String> copies = listCopies();
+        long lease = ((StoredFile.RewriteFile) TableLocations.parseFileName(copies.get(0))
+                        .orElseThrow()
+                        .kind())
+                .lease();
+        switch (change) {
+            case "deletion" -> fixture.storage.deleteObjects(copies);
+            case "revocation" ->
+                fixture.loadDeadLetterTable()
+                        .updateProperties()
+                        .set(Rewrite.LEASE_FLOOR_PROPERTY, Long.toString(lease + 1))
+                        .commit();
+            default ->
+                fixture.loadDeadLetterTable().updateSpec().addField("job").commit();
+        }
+
+        publisher.commitBatch(planPublication());
+
+        fixture.storage.deleteObjects(copies);
+        assertThat(readEpochs()).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void endOfTheTermCancelsTheBuild() throws Exception {
+        try (var upload = fixture.simulator.addFault(Fault.hold(Target.PUT).forSubstring("/copies-"))) {
+            CompletableFuture<BuildResult> build =
+                    publisher.store().buildRequest(publisher.loadTable(), List.of(planPublication()));
+            upload.waitUntilTriggered(1, TableFixture.TIMEOUT);
+
+            publisher.store().close();
+
+            assertThat(build).isCancelled();
+        }
+    }
+
+    /** A budget of no bytes admits one copy at a time. */
+    @Test
+    void tablesShareOneBudget() throws Exception {
+        DeadLetterBudget budget = new DeadLetterBudget(0);
+        FutureTask<Void> first = new FutureTask<>(() -> copyRows(budget), null);
+        FutureTask<Void> second = new FutureTask<>(() -> copyRows(budget), null);
+        try (var upload = fixture.simulator.addFault(Fault.hold(Target.PUT).forSubstring("/copies-"))) {
+            new Thread(first).start();
+            upload.waitUntilTriggered(1, TableFixture.TIMEOUT);
+            Thread thread = new Thread(second);
+            thread.start();
+            TableFixture.waitUntil(
+                    "the second copy waits or uploads",
+                    () -> upload.getTriggerCount() > 1
+                            || Arrays.stream(thread.getStackTrace())
+                                    .anyMatch(frame -> frame.getClassName().equals(Semaphore.class.getName())));
+
+            assertThat(upload.getTriggerCount()).isEqualTo(1);
+        }
+        first.get();
+        second.get();
+        assertThat(listCopies()).hasSize(2);
+    }
+
+    /** Builds as a table of its own would. */
+    private void copyRows(DeadLetterBudget budget) {
+        try (CatalogClient catalog = new CatalogClient(fixture.properties)) {
+            TableClient client = new TableClient(catalog, fixture.storage, DEAD_LETTER_TABLE);
+            DeadLetterAppender appender = new DeadLetterAppender(fixture.storage, budget, Runnable::run);
+            CommitIntent.JobDeadLetters unpublished = planPublication().jobs().get(0);
+            DeadLetterBacklog backlog = appender.readBacklog(unpublished);
+            appender.appendDeadLetters(
+                    client.startRequest((LoadedTable) client.loadTable()),
+                    List.of(new RequestFormat.DeadLetterSelection(unpublished, backlog, backlog.epochs(), 0)));
+        }
+    }
+
+    private void saveDeadLetters() {
+        committer.commitBatch(job.toBatch(job.prepareEpochWithDeadLetters()));
+    }
+
+    private CommitIntent.DeadLetters planPublication() {
+        return new CommitIntent.DeadLetters(List.of(
+                DeadLetterBacklog.compareTables(job.getName(), committer.loadWatermark(job), publisher.loadTable())
+                        .orElseThrow()));
+    }
+
+    private void buildWithoutCommit() {
+        assertThat(publisher.buildResult(planPublication())).isInstanceOf(BuildResult.Built.class);
+    }
+
+    private List<String> listCopies() {
+        return fixture.listObjects(fixture.loadDeadLetterTable().location() + "/data/epochsink/copies-");
+    }
+
+    private List<Long> readEpochs() {
+        return TableFixture.readColumn(IcebergGenerics.read(fixture.loadDeadLetterTable()), "epoch");
+    }
+}

@@ -21,8 +21,9 @@ def test_lz4_files_are_compacted(cluster, tmp_path, monkeypatch):
     check_compaction(cluster, tmp_path, monkeypatch, "lz4")
 
 
-def test_brotli_files_are_compacted(cluster, tmp_path, monkeypatch):
-    check_compaction(cluster, tmp_path, monkeypatch, "brotli")
+def test_brotli_file_stops_the_job_before_its_commit(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(pq, "write_table", functools.partial(pq.write_table, compression="brotli"))
+    check_refusal(cluster, create_writer(cluster, tmp_path, monkeypatch), "has the codec BROTLI")
 
 
 def test_invalid_text_stops_the_job_before_its_commit(cluster, tmp_path, monkeypatch):
@@ -33,11 +34,14 @@ def test_invalid_text_stops_the_job_before_its_commit(cluster, tmp_path, monkeyp
         write_table(rows.set_column(2, rows.field(2).with_type(pa.string()), values), output)
 
     monkeypatch.setattr(pq, "write_table", write_invalid_text)
-    writer = create_writer(cluster, tmp_path, monkeypatch, text="string")
+    check_refusal(cluster, create_writer(cluster, tmp_path, monkeypatch, text="string"), "not valid UTF-8")
+
+
+def check_refusal(cluster, writer, reason):
     with pytest.raises(RuntimeError, match="JOB_STOPPED"):
         writer.run_until_saved(cluster.get_addresses(), 300)
     cluster.require_status("a", phase="failed")
-    assert re.search("of writer w0 cannot be decoded: .* not valid UTF-8", cluster.get_status()["blocked_by"])
+    assert re.search(f"of writer w0 cannot be decoded: .* {reason}", cluster.get_status()["blocked_by"])
     assert count_rows(cluster) == 0
 
 

@@ -127,7 +127,7 @@ public class ColumnEntries {
     }
 
     /** Keeps the first {@code entryCount} entries, whose values take {@code valueBytes}. */
-    final void truncateEntries(int entryCount, int valueBytes) {
+    protected final void truncateEntries(int entryCount, int valueBytes) {
         repetitionLevels.truncate(isRepeated ? entryCount : 0);
         definitionLevels.truncate(entryCount);
         values.truncate(valueBytes);

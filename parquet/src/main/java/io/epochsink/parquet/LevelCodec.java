@@ -1,5 +1,7 @@
 package io.epochsink.parquet;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.epochsink.storage.ByteSink;
 import io.epochsink.storage.LittleEndian;
 import java.nio.ByteBuffer;
@@ -49,13 +51,25 @@ public final class LevelCodec {
             boolean isPacked = (header & 1) != 0;
             int runLength = Math.min(remaining, (header >>> 1) * (isPacked ? GROUP_SIZE : 1));
             if (isPacked) {
+                int start = target.getSize();
                 unpackBits(source, runLength, getBitWidth(maxLevel), target);
+                // No packed value exceeds a maximum whose bits are all set.
+                for (int index = start; (maxLevel & (maxLevel + 1)) != 0 && index < start + runLength; index++) {
+                    checkLevel(target.getArray()[index], maxLevel);
+                }
             } else {
-                target.writeRepeated(source.get(), runLength);
+                byte level = source.get();
+                checkLevel(level, maxLevel);
+                target.writeRepeated(level, runLength);
             }
             remaining -= runLength;
         }
         source.position(end);
+    }
+
+    private static void checkLevel(byte level, int maxLevel) {
+        checkArgument(
+                (level & 0xFF) <= maxLevel, "a page has the level %s, expected at most %s", level & 0xFF, maxLevel);
     }
 
     /** Packs from the least significant bit, and pads the last group of eight values with zeros. */

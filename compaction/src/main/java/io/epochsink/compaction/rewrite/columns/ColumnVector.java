@@ -118,7 +118,7 @@ final class ColumnVector extends ColumnEntries {
     }
 
     /**
-     * Adds the rows that the caller has appended to the buffers.
+     * Adds the rows that the caller has appended to the buffers. Their first entries may continue the last row.
      *
      * @throws ParquetDecodingException if the levels do not match the values
      */
@@ -163,10 +163,13 @@ final class ColumnVector extends ColumnEntries {
         int entryCount = getEntryCount();
         byte[] definitions = definitionLevels.getArray();
         byte[] repetitions = repetitionLevels.getArray();
-        if (firstEntry < entryCount && repetitions[firstEntry] != 0) {
-            throw new ParquetDecodingException("a page starts inside a row");
-        }
         int offset = valueOffsets[rowCount];
+        if (firstEntry < entryCount && repetitions[firstEntry] != 0) {
+            if (rowCount == 0) {
+                throw new ParquetDecodingException("a column chunk starts inside a row");
+            }
+            rowCount--;
+        }
         for (int entry = firstEntry; entry < entryCount; entry++) {
             if (definitions[entry] == maxDefinitionLevel) {
                 offset = getValueEnd(offset);
@@ -178,6 +181,12 @@ final class ColumnVector extends ColumnEntries {
             }
         }
         return offset;
+    }
+
+    void moveLastRow(ColumnVector target) {
+        target.appendRange(this, rowCount - 1, rowCount);
+        rowCount--;
+        truncateEntries(getEntryOffset(rowCount), getValueOffset(rowCount));
     }
 
     /** Appends rows in which the column's outermost field is null. */

@@ -37,10 +37,13 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.parquet.ParquetSchemaUtil;
 import org.apache.parquet.hadoop.ParquetFileReader;
+import org.apache.parquet.hadoop.metadata.BlockMetaData;
+import org.apache.parquet.schema.MessageType;
 
 /**
- * Reads every row of a report with the decoder of compaction, in the schema of the job's layout. All jobs together use at most a
- * quarter of the heap, and one job half of that, so that its large files or hung reads delay no other.
+ * Checks that the files of a report have a {@link ReadableFormat}, and reads every row with the decoder of compaction, in the
+ * schema of the job's layout. All jobs together use at most a quarter of the heap, and one job half of that, so that its large
+ * files or hung reads delay no other.
  */
 public final class DecodingPageVerifier implements PageVerifier {
     /** A parsed footer is several times as large as its Thrift encoding. */
@@ -186,8 +189,12 @@ public final class DecodingPageVerifier implements PageVerifier {
         StoredParquetFile file = input.opener().get();
         memory.reserveBytes(FOOTER_EXPANSION_RATIO * file.getFooterBytes());
         long fileBytes = memory.getReservedBytes();
-        ParquetFileReader reader = file.openReader(options -> options.withCodecFactory(new PageDecompressors(memory)));
-        List<ParquetColumn> columns = ParquetColumn.listColumns(ParquetSchemaUtil.convert(input.schema(), "table"));
+        // Engines select row groups by their offsets, so those that no range selects are missing from the row count.
+        ParquetFileReader reader = file.openReader(options ->
+                options.withCodecFactory(new PageDecompressors(memory)).withRange(0, file.getLength()));
+        MessageType tableSchema = ParquetSchemaUtil.convert(input.schema(), "table");
+        ReadableFormat.checkSchema(reader.getFileMetaData().getSchema(), tableSchema);
+        List<ParquetColumn> columns = ParquetColumn.listColumns(tableSchema);
         RowGroupDecoder decoder = new RowGroupDecoder(
                 reader.getFileMetaData().getSchema(),
                 reader.getFileMetaData().getKeyValueMetaData().get("iceberg.schema"),
@@ -195,7 +202,12 @@ public final class DecodingPageVerifier implements PageVerifier {
                 decodedBytes -> {});
         RowBatch batch = RowBatch.create(columns);
         for (int index = 0; index < reader.getRowGroups().size(); index++) {
-            PageHeaders.reserveRowGroup(file, reader.getRowGroups().get(index), memory);
+            BlockMetaData rowGroup = reader.getRowGroups().get(index);
+            if (rowGroup.getRowCount() == 0) {
+                continue;
+            }
+            ReadableFormat.checkCodecs(rowGroup);
+            PageHeaders.reserveRowGroup(file, rowGroup, memory);
             decoder.startRowGroup(reader.readRowGroup(index), new BitSet(), memory);
             while (decoder.hasRows()) {
                 decoder.readRows(batch, BATCH_BYTES);

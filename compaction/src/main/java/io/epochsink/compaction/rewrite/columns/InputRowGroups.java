@@ -55,7 +55,7 @@ final class InputRowGroups implements AutoCloseable {
     }
 
     private synchronized Optional<InputFile.RowGroup> downloadNext() {
-        while (currentFile == null || nextIndex == currentFile.getRowGroupCount()) {
+        while (currentFile == null || !skipToRows(currentFile)) {
             if (isClosed || !inputs.hasNext()) {
                 return Optional.empty();
             }
@@ -63,5 +63,14 @@ final class InputRowGroups implements AutoCloseable {
             nextIndex = 0;
         }
         return Optional.of(currentFile.readRowGroup(nextIndex++));
+    }
+
+    /** Returns whether {@code file} has a further row group with rows. parquet-java refuses to read one without. */
+    private boolean skipToRows(InputFile file) {
+        while (nextIndex < file.getRowGroupCount()
+                && file.getReader().getRowGroups().get(nextIndex).getRowCount() == 0) {
+            nextIndex++;
+        }
+        return nextIndex < file.getRowGroupCount();
     }
 }

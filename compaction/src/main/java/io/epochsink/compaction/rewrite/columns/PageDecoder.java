@@ -31,6 +31,10 @@ final class PageDecoder {
     private final PageReader pages;
     private final ColumnVector dictionary;
     private final DecodingMemory memory;
+    /** The last row of the previous page of a repeated column, which the next page may continue. */
+    private final ColumnVector openRow;
+
+    private long remainingEntryCount;
     private long reservedPageBytes;
 
     /** The caller releases what the dictionary and the last page have reserved of {@code memory}. */
@@ -38,6 +42,8 @@ final class PageDecoder {
         this.memory = memory;
         this.column = column;
         this.pages = pages;
+        openRow = new ColumnVector(column);
+        remainingEntryCount = pages.getTotalValueCount();
         dictionary = new ColumnVector(new ColumnEntries.Shape(column.getValueWidth(), false, 0, 0));
         DictionaryPage page = pages.readDictionaryPage();
         if (page != null) {
@@ -49,12 +55,35 @@ final class PageDecoder {
         }
     }
 
-    /** Replaces the rows of {@code target} by those of the next page. */
+    /** Replaces the rows of {@code target} by the next ones: those that are known to be complete after another page. */
     void readPage(ColumnVector target) throws IOException {
         memory.releaseBytes(reservedPageBytes);
         long otherBytes = memory.getReservedBytes();
+        target.clearRows();
+        if (openRow.getRowCount() > 0) {
+            memory.reserveBytes(openRow.getSizeBytes());
+            target.appendRange(openRow, 0, 1);
+            openRow.clearRows();
+        }
+        do {
+            appendPage(target);
+        } while (mayContinueLastRow() && target.getRowCount() < 2);
+        if (mayContinueLastRow()) {
+            target.moveLastRow(openRow);
+            memory.reserveBytes(openRow.getSizeBytes());
+        }
+        reservedPageBytes = memory.getReservedBytes() - otherBytes;
+    }
+
+    private boolean mayContinueLastRow() {
+        return openRow.isRepeated && remainingEntryCount > 0;
+    }
+
+    private void appendPage(ColumnVector target) throws IOException {
         DataPage page = pages.readPage();
         if (page instanceof DataPageV1 first) {
+            checkLevelEncoding(first.getRlEncoding(), target.shape.maxRepetitionLevel());
+            checkLevelEncoding(first.getDlEncoding(), target.shape.maxDefinitionLevel());
             decodePage(first.getBytes(), page.getValueCount(), first.getValueEncoding(), target);
         } else if (page instanceof DataPageV2 second) {
             BytesInput content = BytesInput.concat(
@@ -65,7 +94,16 @@ final class PageDecoder {
         } else {
             throw new ParquetDecodingException("column " + column.descriptor() + " has fewer rows than its row group");
         }
-        reservedPageBytes = memory.getReservedBytes() - otherBytes;
+        remainingEntryCount -= page.getValueCount();
+    }
+
+    /** Some readers obey the declared encoding, and others assume RLE. parquet-java declares BIT_PACKED for absent levels. */
+    @SuppressWarnings("deprecation")
+    private void checkLevelEncoding(Encoding encoding, int maxLevel) {
+        if (encoding != Encoding.RLE && (maxLevel > 0 || encoding != Encoding.BIT_PACKED)) {
+            throw new ParquetDecodingException("a page of column %s declares the level encoding %s, expected RLE"
+                    .formatted(column.getName(), encoding));
+        }
     }
 
     /** Copies {@code bytes} only if they are not contiguous. */
@@ -88,13 +126,13 @@ final class PageDecoder {
         memory.reserveBytes(content.size());
         memory.reserveBytes(entryCount * (target.isRepeated ? REPEATED_ENTRY_BYTES : FLAT_ENTRY_BYTES));
         ByteBuffer source = toBuffer(content);
-        target.clearRows();
+        int firstEntry = target.getEntryCount();
         target.decodeLevels(source, entryCount);
         if (encoding == Encoding.PLAIN) {
             memory.reserveBytes(target.shape.isBoolean() ? entryCount : 0);
             target.decodePlainValues(source, entryCount);
         } else {
-            decodeValues(source, target.countValues(0), encoding, target.values);
+            decodeValues(source, target.countValues(firstEntry), encoding, target.values);
         }
         target.indexRows();
     }

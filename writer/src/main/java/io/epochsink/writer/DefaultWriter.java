@@ -84,8 +84,14 @@ final class DefaultWriter implements Writer {
 
     @Override
     public void markSlicesListed(Assignment assignment, Instant time) {
+        markSlicesListed(assignment, time, time);
+    }
+
+    @Override
+    public void markSlicesListed(Assignment assignment, Instant time, Instant timeWithoutEmptyInput) {
         long unixMillis = time.toEpochMilli();
-        loop.execute(() -> session.markSlicesListed(assignment.round(), unixMillis));
+        long withoutEmptyInputUnixMillis = timeWithoutEmptyInput.toEpochMilli();
+        loop.execute(() -> session.markSlicesListed(assignment.round(), unixMillis, withoutEmptyInputUnixMillis));
     }
 
     @Override

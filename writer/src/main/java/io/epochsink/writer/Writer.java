@@ -42,6 +42,14 @@ public interface Writer {
     void markSlicesListed(Assignment assignment, Instant time);
 
     /**
+     * For the {@code jsonl} source, whose files become slices only with their first record. The source time advances as if
+     * the listing were from {@code timeWithoutEmptyInput}, when none of the files that may still get earlier events existed.
+     */
+    default void markSlicesListed(Assignment assignment, Instant time, Instant timeWithoutEmptyInput) {
+        markSlicesListed(assignment, timeWithoutEmptyInput);
+    }
+
+    /**
      * Asks the coordinator to give {@code slice} another identity, after verifying that the source still has the slice's
      * saved records. Like {@link #addSlices}, repeat it until an assignment has a slice writer with that identity.
      */

@@ -21,7 +21,7 @@ class WriterClockTest {
         SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);
         Instant sampleTime = Instant.ofEpochMilli(fixture.loop.getUnixMillis());
         slice.markEndOffset(sampleTime, 0);
-        fixture.writer.markSlicesListed(fixture.getLastAssignment(), sampleTime);
+        fixture.writer.markSlicesListed(fixture.getLastAssignment(), sampleTime, sampleTime.minusMillis(70));
         fixture.loop.advance(Duration.ofMillis(200));
 
         fixture.owner.deliverJobMessage(CoordinatorMessage.newBuilder()
@@ -33,6 +33,7 @@ class WriterClockTest {
         SourceCoverage coverage = fixture.owner.getLastReport().getCoverage();
         assertThat(coverage.getCoveredUnixMs()).isEqualTo(sampleTime.toEpochMilli() - expectedCorrectionMillis);
         assertThat(coverage.getListedUnixMs()).isEqualTo(coverage.getCoveredUnixMs());
+        assertThat(coverage.getEmptyInputAgeMs()).isEqualTo(70);
     }
 
     /** The clock was 10 minutes ahead at the last sample, and has stepped back since. */

@@ -27,6 +27,8 @@ public final class FakeWriter implements Writer {
     private final List<AddSlices> listings = new ArrayList<>();
     private final Map<String, Long> firstLinesHashes = new ConcurrentHashMap<>();
     private volatile Instant listedTime = Instant.MIN;
+    private volatile Instant timeWithoutEmptyInput = Instant.MIN;
+    private JobSpec spec = JobSpec.getDefaultInstance();
     private volatile boolean hasDiscardedRecords;
     private int stateVersion = 5;
 
@@ -96,12 +98,7 @@ public final class FakeWriter implements Writer {
         source.onAssigned(
                 this,
                 createAssignment(
-                        JobSpec.getDefaultInstance(),
-                        TableLayout.getDefaultInstance(),
-                        getAddedSlices(),
-                        slices,
-                        roundNumber,
-                        stateVersion));
+                        spec, TableLayout.getDefaultInstance(), getAddedSlices(), slices, roundNumber, stateVersion));
     }
 
     public void setStateVersion(int stateVersion) {
@@ -176,7 +173,22 @@ public final class FakeWriter implements Writer {
 
     @Override
     public void markSlicesListed(Assignment assignment, Instant time) {
+        markSlicesListed(assignment, time, time);
+    }
+
+    @Override
+    public void markSlicesListed(Assignment assignment, Instant time, Instant timeWithoutEmptyInput) {
+        this.timeWithoutEmptyInput = timeWithoutEmptyInput;
         listedTime = time;
+    }
+
+    public Instant getTimeWithoutEmptyInput() {
+        return timeWithoutEmptyInput;
+    }
+
+    /** Applies to later assignments. */
+    public void setIdleSliceTimeout(Duration timeout) {
+        spec = spec.toBuilder().setIdleSliceTimeoutMs((int) timeout.toMillis()).build();
     }
 
     @Override

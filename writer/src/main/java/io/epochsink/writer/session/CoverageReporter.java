@@ -23,6 +23,7 @@ final class CoverageReporter {
 
     private OptionalLong listedUnixMillis = OptionalLong.empty();
     private long listedNanos;
+    private long emptyInputAgeMillis;
     private @Nullable Clocks clocks;
     private @Nullable LogEpoch lastEpoch;
     private Optional<SourceCoverage> lastCoverage = Optional.empty();
@@ -31,7 +32,8 @@ final class CoverageReporter {
         isBuiltInSource = SourceTypes.isBuiltIn(source);
     }
 
-    void markSlicesListed(long unixMillis, long nowNanos) {
+    void markSlicesListed(long unixMillis, long withoutEmptyInputUnixMillis, long nowNanos) {
+        emptyInputAgeMillis = Math.max(0, unixMillis - withoutEmptyInputUnixMillis);
         listedUnixMillis = OptionalLong.of(unixMillis);
         listedNanos = nowNanos;
     }
@@ -72,7 +74,8 @@ final class CoverageReporter {
         if (coverage.getCoveredUnixMs() == SliceCoverage.NO_TIME) {
             coverage.clearCoveredUnixMs();
         }
-        listedUnixMillis.ifPresent(millis -> coverage.setListedUnixMs(correctTime(millis, listedNanos)));
+        listedUnixMillis.ifPresent(millis ->
+                coverage.setListedUnixMs(correctTime(millis, listedNanos)).setEmptyInputAgeMs(emptyInputAgeMillis));
         return Optional.of(coverage.build());
     }
 

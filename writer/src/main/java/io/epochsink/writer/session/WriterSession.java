@@ -94,10 +94,10 @@ public final class WriterSession {
         }
     }
 
-    public void markSlicesListed(RoundId listedRound, long unixMillis) {
+    public void markSlicesListed(RoundId listedRound, long unixMillis, long withoutEmptyInputUnixMillis) {
         if (membership != null && isCurrentRound(listedRound)) {
             membership.member.coverage.markSlicesListed(
-                    unixMillis, context.loop().getNanoTime());
+                    unixMillis, withoutEmptyInputUnixMillis, context.loop().getNanoTime());
         }
     }
 

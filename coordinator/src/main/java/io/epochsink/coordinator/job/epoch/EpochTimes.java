@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** Derives the saved-through time and the source time of a checkpoint from its reports. See journal/saved-through.md. */
 final class EpochTimes {
@@ -117,7 +118,7 @@ final class EpochTimes {
             result.setRemainingOffsetCount(
                     LongMath.saturatedAdd(result.getRemainingOffsetCount(), coverage.getRemainingOffsetCount()));
         }
-        long listedMillis = getListedMillis();
+        long listedMillis = getListedMillis(SourceCoverage::getListedUnixMs);
         if (listedMillis < coveredMillis) {
             result.clearSlowestSlice();
         }
@@ -130,21 +131,22 @@ final class EpochTimes {
     }
 
     /** Returns the latest time at which the source had only the slices of this epoch. */
-    private long getListedMillis() {
+    private long getListedMillis(ToLongFunction<SourceCoverage> selectTime) {
         if (job.getSpec().getFixedSliceCount() > 0) {
             return Long.MAX_VALUE;
         }
         return reports.stream()
                 .map(Report::getCoverage)
                 .filter(SourceCoverage::hasListedUnixMs)
-                .mapToLong(SourceCoverage::getListedUnixMs)
+                .mapToLong(selectTime)
                 .max()
                 .orElse(NO_TIME);
     }
 
     /**
      * Returns the source time, and adds to {@code completeness} the reported times that stay pending. A slice that no
-     * listing has found can have earlier events, so a time counts only with a listing that started after its report.
+     * listing has found can have earlier events, as can an empty input, so a time counts only with a listing without
+     * either that started after its report.
      */
     private long advanceSourceTime(Completeness.Builder completeness) {
         List<PendingSourceTime> pendingTimes = listPendingTimes();
@@ -155,13 +157,16 @@ final class EpochTimes {
         }
         long savedThroughMicros = getSavedThroughMicros(completeness);
         long sourceMicros = getPreviousSourceTime();
-        if (completeness.getIsIdle() && job.getSpec().getAdvanceWhenIdle()) {
+        long withoutEmptyInputMillis =
+                getListedMillis(coverage -> coverage.getListedUnixMs() - coverage.getEmptyInputAgeMs());
+        if (completeness.getIsIdle() && job.getSpec().getAdvanceWhenIdle() && withoutEmptyInputMillis > 0) {
             long timeoutMillis = Integer.toUnsignedLong(job.getSpec().getIdleSliceTimeoutMs());
-            sourceMicros = Math.max(sourceMicros, savedThroughMicros - TimeUnit.MILLISECONDS.toMicros(timeoutMillis));
+            long idleMicros = Math.min(savedThroughMicros, TimeUnit.MILLISECONDS.toMicros(withoutEmptyInputMillis));
+            sourceMicros = Math.max(sourceMicros, idleMicros - TimeUnit.MILLISECONDS.toMicros(timeoutMillis));
         }
         // A slice whose time is unknown can be one that the listing has just found.
         boolean hasUnknownTime = !completeness.getIsIdle() && getReportedSourceTime() == NO_TIME;
-        long listedMillis = hasUnknownTime ? NO_TIME : getListedMillis();
+        long listedMillis = hasUnknownTime ? NO_TIME : withoutEmptyInputMillis;
         for (PendingSourceTime time : pendingTimes) {
             if (listedMillis > time.getReportedUnixMs() + Limits.MAX_WRITER_CLOCK_LEAD.toMillis()) {
                 sourceMicros = Math.max(sourceMicros, time.getSourceTimeMicros());

@@ -109,6 +109,23 @@ class EpochTimesTest {
     }
 
     @Test
+    void emptyInputHoldsOnlyTheSourceTimesThatWereReportedSinceItAppeared() {
+        closeEpochAt(801, 100, 800);
+        closeEpochAt(806, 300, 800);
+
+        assertThat(closeEpochWithEmptyInput(300, 900, 805)).isEqualTo("through 900, source 100");
+        assertThat(closeEpochAt(951, 300, 950)).isEqualTo("through 950, source 300");
+    }
+
+    @Test
+    void emptyInputHoldsAnIdleJob() {
+        job.getSpecBuilder().setAdvanceWhenIdle(true);
+
+        assertThat(closeEpochWithEmptyInput(NONE, 800, 0)).isEqualTo("through 800, source -1");
+        assertThat(closeEpochWithEmptyInput(NONE, 900, 850)).isEqualTo("through 900, source 790");
+    }
+
+    @Test
     void sourceTimeAdvancesIfEveryListingTakesThirtyEpochs() {
         for (int seconds = 800; seconds < 1_000; seconds++) {
             closeEpochAt(seconds, seconds - 700, seconds - 30);
@@ -206,6 +223,13 @@ class EpochTimesTest {
     private String closeEpochAt(double nowSeconds, long eventSeconds, long listedSeconds) {
         reportedSeconds = nowSeconds;
         return closeCoveredEpoch(eventSeconds, listedSeconds);
+    }
+
+    private String closeEpochWithEmptyInput(long eventSeconds, long listedSeconds, long absentSeconds) {
+        reportedSeconds = listedSeconds + 1;
+        Report.Builder first = createReport(eventSeconds, listedSeconds, listedSeconds).toBuilder();
+        first.getCoverageBuilder().setEmptyInputAgeMs((listedSeconds - absentSeconds) * 1_000);
+        return closeEpoch(first.build(), createReport(eventSeconds, listedSeconds, NONE));
     }
 
     private String closeCoveredEpoch(long eventSeconds, long coveredSeconds) {

@@ -127,6 +127,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         Map<String, ByteString> decompressedPrefixes = new HashMap<>();
         Map<String, String> linkTargets = new HashMap<>();
         Map<String, Long> firstLinesHashes = new HashMap<>();
+        Set<String> emptyNames = new HashSet<>();
         Optional<String> error = skippedPaths.stream()
                 .flatMap(path -> describeSkippedPath(path).stream())
                 .findFirst();
@@ -147,10 +148,11 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 prefix = FileIdentity.readPrefix(file);
             }
             Optional<String> identity = FileIdentity.computeIdentity(prefix);
+            String name = String.valueOf(path.getFileName());
             if (identity.isEmpty() || !ContentIndex.isComparable(path)) {
+                emptyNames.add(name);
                 continue;
             }
-            String name = String.valueOf(path.getFileName());
             Optional<Path> counterpart = findGzipCounterpart(name, pathsByName, knownNames);
             Optional<Path> original = counterpart.isPresent()
                     ? counterpart
@@ -159,7 +161,12 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 original = contentIndex.findBackupOriginal(path);
             }
             if (original.isPresent()) {
-                hasOmittedLines |= !contentIndex.isPrefixOf(path, original.get());
+                if (contentIndex.isPrefixOf(path, original.get())) {
+                    // It can be a header that both files share.
+                    emptyNames.add(name);
+                } else {
+                    hasOmittedLines = true;
+                }
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()
                         + ". Remove it, or "
@@ -189,7 +196,14 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                     + " are not read while a file of the job has lost its first bytes, as after a rotation");
             return Scan.FAILED;
         }
-        return new Scan(newSlices, filePrefixes, decompressedPrefixes, linkTargets, firstLinesHashes, !hasOmittedLines);
+        return new Scan(
+                newSlices,
+                filePrefixes,
+                decompressedPrefixes,
+                linkTargets,
+                firstLinesHashes,
+                emptyNames,
+                !hasOmittedLines);
     }
 
     /** Returns why {@code path} is not read, unless it cannot stand for records: it is deleted, or an ordinary subdirectory. */

@@ -8,6 +8,7 @@ import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.Assignment;
 import io.epochsink.writer.Writer;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class SliceDiscovery {
      * @param decompressedPrefixes likewise
      * @param linkTargets likewise
      * @param firstLinesHashes likewise
+     * @param emptyInputs the names of the inputs that have no record of their own, and become slices once they have one
      * @param isComplete false if the scan failed, or left out input that may become a slice
      */
     public record Scan(
@@ -45,11 +48,12 @@ public final class SliceDiscovery {
             Map<String, ByteString> decompressedPrefixes,
             Map<String, String> linkTargets,
             Map<String, Long> firstLinesHashes,
+            Set<String> emptyInputs,
             boolean isComplete) {
         public static final Scan FAILED = new Scan(List.of(), Map.of(), false);
 
         public Scan(List<Slice> newSlices, Map<String, ByteString> filePrefixes, boolean isComplete) {
-            this(newSlices, filePrefixes, Map.of(), Map.of(), Map.of(), isComplete);
+            this(newSlices, filePrefixes, Map.of(), Map.of(), Map.of(), Set.of(), isComplete);
         }
     }
 
@@ -60,11 +64,12 @@ public final class SliceDiscovery {
 
     private record Member(Writer writer, Assignment assignment) {}
 
-    /** The source had only {@code slices} at {@code time}. */
-    private record Listing(Instant time, List<Slice> slices) {}
+    /** The source had only {@code slices} at {@code time}. See {@link Writer#markSlicesListed(Assignment, Instant, Instant)}. */
+    private record Listing(Instant time, Instant timeWithoutEmptyInput, List<Slice> slices) {}
 
     private final List<? extends Scanner> scanners;
     private final LatestRound latestRound = new LatestRound();
+    private final EmptyInputs emptyInputs = new EmptyInputs();
     /** Those with slices that the job lacks, oldest first. Without them, a source that always has a new slice never advances. */
     private final Deque<Listing> pendingListings = new ArrayDeque<>();
 
@@ -81,7 +86,9 @@ public final class SliceDiscovery {
         }
         Member previous = firstMember;
         if (assignment.memberIndex() == 0) {
-            takeListingTime(assignment.jobSlices()).ifPresent(time -> writer.markSlicesListed(assignment, time));
+            takeListing(assignment.jobSlices())
+                    .ifPresent(listing ->
+                            writer.markSlicesListed(assignment, listing.time, listing.timeWithoutEmptyInput));
             firstMember = new Member(writer, assignment);
         } else if (previous != null && !previous.assignment.round().equals(assignment.round())) {
             firstMember = null;
@@ -120,6 +127,7 @@ public final class SliceDiscovery {
     }
 
     private void scanSource(Member member, Instant time) {
+        long startNanos = System.nanoTime();
         scanners.forEach(scanner -> scanner.reportKnownSlices(member.writer, member.assignment));
         List<Slice> jobSlices = member.assignment.jobSlices();
         List<Scan> scans =
@@ -127,9 +135,20 @@ public final class SliceDiscovery {
         List<Slice> newSlices =
                 scans.stream().flatMap(scan -> scan.newSlices.stream()).toList();
         boolean isComplete = scans.stream().allMatch(Scan::isComplete);
+        Instant timeWithoutEmptyInput = !isComplete
+                ? Instant.EPOCH
+                : emptyInputs.recordListing(
+                        scans.stream()
+                                .flatMap(scan -> scan.emptyInputs.stream())
+                                .collect(Collectors.toSet()),
+                        time,
+                        startNanos,
+                        System.nanoTime(),
+                        Duration.ofMillis(
+                                Integer.toUnsignedLong(member.assignment.spec().getIdleSliceTimeoutMs())));
         if (newSlices.isEmpty()) {
             if (isComplete) {
-                member.writer.markSlicesListed(member.assignment, time);
+                member.writer.markSlicesListed(member.assignment, time, timeWithoutEmptyInput);
             }
             return;
         }
@@ -139,7 +158,7 @@ public final class SliceDiscovery {
             throw new SourceException(reason);
         });
         if (isComplete) {
-            addPendingListing(new Listing(time, allSlices));
+            addPendingListing(new Listing(time, timeWithoutEmptyInput, allSlices));
         }
         // A later round may have slices with which the scanners have not compared their results.
         if (!isClosed && member.equals(firstMember)) {
@@ -191,13 +210,12 @@ public final class SliceDiscovery {
         pendingListings.addLast(listing);
     }
 
-    /** Removes the pending listings that {@code jobSlices} cover, and returns the time of the latest. */
-    private synchronized Optional<Instant> takeListingTime(List<Slice> jobSlices) {
+    /** Removes the pending listings that {@code jobSlices} cover, and returns the latest. */
+    private synchronized Optional<Listing> takeListing(List<Slice> jobSlices) {
         Set<Slice> knownSlices = new HashSet<>(jobSlices);
-        Optional<Instant> latest = Streams.findLast(pendingListings.stream()
-                .filter(listing -> knownSlices.containsAll(listing.slices))
-                .map(Listing::time));
-        latest.ifPresent(time -> pendingListings.removeIf(listing -> !listing.time.isAfter(time)));
+        Optional<Listing> latest =
+                Streams.findLast(pendingListings.stream().filter(listing -> knownSlices.containsAll(listing.slices)));
+        latest.ifPresent(taken -> pendingListings.removeIf(listing -> !listing.time.isAfter(taken.time)));
         return latest;
     }
 }

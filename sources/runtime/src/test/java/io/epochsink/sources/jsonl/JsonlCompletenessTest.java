@@ -13,7 +13,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The end offsets and listings that the source reports, and the repair of lines that are not saved. */
 class JsonlCompletenessTest extends SourceDirectoryTest {
@@ -52,7 +55,24 @@ class JsonlCompletenessTest extends SourceDirectoryTest {
 
         assertThat(scanner.scanSlices(writer.getAddedSlices())).isEqualTo(new Scan(List.of(), Map.of(), false));
         Files.writeString(copy, FIRST);
-        assertThat(scanner.scanSlices(writer.getAddedSlices())).isEqualTo(new Scan(List.of(), Map.of(), true));
+        assertThat(scanner.scanSlices(writer.getAddedSlices()))
+                .isEqualTo(new Scan(List.of(), Map.of(), Map.of(), Map.of(), Map.of(), Set.of("b.jsonl"), true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\n", "{\"id", FIRST})
+    void fileWithoutALineOfItsOwnHoldsOnlyTheSourceTime(String content) throws IOException {
+        FakeSliceWriter slice = discoverFile(FIRST + SECOND);
+        writer.setIdleSliceTimeout(Duration.ofHours(1));
+        readFile(slice);
+        Path other = Files.writeString(file.resolveSibling("b.jsonl"), content);
+        Instant creationTime = Instant.now();
+
+        waitUntil(() -> writer.getListedTime().isAfter(creationTime));
+        assertThat(writer.getTimeWithoutEmptyInput()).isBeforeOrEqualTo(creationTime);
+
+        Files.move(other, other.resolveSibling(".hidden"));
+        waitUntil(() -> writer.getTimeWithoutEmptyInput().isAfter(creationTime));
     }
 
     @Test

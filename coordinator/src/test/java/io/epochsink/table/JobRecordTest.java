@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.api.JobRecords;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
@@ -27,8 +28,10 @@ class JobRecordTest extends SequencedTableTest {
     void epochsOmitTheTimesUntilTheRecordsAreReadable() {
         saveEpochs(1);
         waitForSourceTime();
-        restartNode(
-                () -> fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/jobs/")));
+        restartNode(() -> {
+            runAndRetireJob();
+            fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/jobs/"));
+        });
 
         saveEpochs(2);
 
@@ -46,6 +49,63 @@ class JobRecordTest extends SequencedTableTest {
                 "the status has the source time",
                 () -> !node.getTableStatus().getSourceTime().isEmpty());
         assertThat(node.getTableStatus().getIsSourceTimeOmitted()).isFalse();
+    }
+
+    @Test
+    void damagedRecordOfAJobWithAWatermarkKeepsTheTimes() {
+        saveEpochs(1);
+        waitForSourceTime();
+        String root = TableLocations.getLedgerRoot(TableLocations.readFrom(getMetadata(fixture.loadTable())));
+        TableFixture.waitUntil(
+                "the migration is complete",
+                () -> fixture.listObjects(root + "/jobs/").stream().anyMatch(name -> name.contains("/migrated-")));
+        node.close();
+        long lastSequenceNumber = fixture.loadTable().currentSnapshot().sequenceNumber();
+        assertThat(fixture.listObjects(root + "/jobs/"))
+                .filteredOn(location -> location.contains("/parcels/"))
+                .isNotEmpty()
+                .allSatisfy(location -> fixture.storage.putObject(location, new byte[] {'{'}));
+
+        startNodeWithPreparedEpoch();
+
+        assertEpochIsSavedWithTimes(lastSequenceNumber);
+    }
+
+    @Test
+    void skippedRecordsAreNeededOnceTheirJobIsRetired() {
+        node.close();
+        fixture.startJob(committer, TestJob.createSpec("backfill"));
+        TableView view = committer.loadTable();
+        JobRecords records = committer.store().readJobRecords(view, true).join();
+        assertThat(records.coversView(view)).isTrue();
+
+        retireJob();
+
+        assertThat(records.coversView(committer.loadTable())).isFalse();
+    }
+
+    @Test
+    void rollbackRemovesTheTimesFromThePropertiesUntilItIsUndone() {
+        saveEpochs(1);
+        long earlierId = fixture.loadTable().currentSnapshot().snapshotId();
+        saveEpochs(1);
+        waitForSourceTime();
+        node.close();
+        long headId = fixture.loadTable().currentSnapshot().snapshotId();
+        fixture.loadTable().manageSnapshots().rollbackTo(earlierId).commit();
+
+        node = new TestNode(fixture, node.getState());
+
+        TableFixture.waitUntil(
+                "the property is removed",
+                () -> !fixture.loadTable().properties().containsKey(TableVersion.SOURCE_TIME_PROPERTY));
+        assertThat(fixture.loadTable().currentSnapshot().snapshotId()).isEqualTo(earlierId);
+
+        fixture.loadTable().manageSnapshots().setCurrentSnapshot(headId).commit();
+
+        TableFixture.waitUntil(
+                "the property is back",
+                () -> fixture.loadTable().properties().containsKey(TableVersion.SOURCE_TIME_PROPERTY));
     }
 
     @Test
@@ -262,11 +322,12 @@ class JobRecordTest extends SequencedTableTest {
                 .contains(job.getState().getLayout().getTableUuid());
     }
 
-    /** Returns the sequence number of the last snapshot. */
+    /** Adds a retired job, whose records a new committer needs. Returns the sequence number of the last snapshot. */
     private long stopNodeWithTimes() {
         saveEpochs(1);
         waitForSourceTime();
         node.close();
+        runAndRetireJob();
         return fixture.loadTable().currentSnapshot().sequenceNumber();
     }
 

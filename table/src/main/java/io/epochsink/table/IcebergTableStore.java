@@ -20,6 +20,7 @@ import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.RequestOptions;
 import io.epochsink.table.api.StorageOutageException;
 import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
@@ -44,6 +45,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
@@ -150,6 +152,11 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
+    public CompletableFuture<Void> removeTableTimes(TableView view) {
+        return calls.submitAction(() -> client.removeProperties((LoadedTable) view, TableVersion.TIME_PROPERTIES));
+    }
+
+    @Override
     public CompletableFuture<JobPosition> readPosition(Watermark watermark, Checkpoint ancestor) {
         return calls.submitCall(() -> PositionReader.readPosition(resources.storage(), watermark, ancestor));
     }
@@ -175,7 +182,11 @@ final class IcebergTableStore implements TableStore {
                 if (migrates) {
                     migration.migrateTable();
                 }
-                return new RecordedJobs(migration.readRecords().values(), catalog.getId());
+                Set<String> countedJobs = RecordedJobs.listCountedJobs(table);
+                return new RecordedJobs(
+                        migration.readRecords(job -> !countedJobs.contains(job)).values(),
+                        catalog.getId(),
+                        countedJobs);
             } catch (RuntimeException e) {
                 if (!StorageErrors.isOutage(e)) {
                     throw e;

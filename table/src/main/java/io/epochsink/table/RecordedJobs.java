@@ -11,12 +11,28 @@ import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
-/** Compares job records with a version of their table. */
-record RecordedJobs(Collection<JobRecord> records, String catalogId) implements JobRecords {
+/** Compares job records with a version of their table. {@code records} may lack those of {@code skippedJobs}. */
+record RecordedJobs(Collection<JobRecord> records, String catalogId, Set<String> skippedJobs) implements JobRecords {
+    RecordedJobs(Collection<JobRecord> records, String catalogId) {
+        this(records, catalogId, Set.of());
+    }
+
+    /** A job that counts in the table's times is not lost, whatever its records say. */
+    static Set<String> listCountedJobs(LoadedTable table) {
+        return table.getJobNames().stream().filter(job -> !table.isRetired(job)).collect(Collectors.toSet());
+    }
+
+    @Override
+    public boolean coversView(TableView view) {
+        return listCountedJobs((LoadedTable) view).containsAll(skippedJobs);
+    }
+
     /** Only the last generation of a name counts: a lost job may have been submitted again, and that watermark removed. */
     @Override
     public Map<String, String> listLostJobs(TableView view) {

@@ -36,6 +36,7 @@ final class EpochPlanner implements DataPlanner {
     private final RequestPlanner requests;
     private final SchemaPlanner schemas;
     private final SuccessorCheck successors;
+    private final RolledBackTimes rolledBackTimes;
     private final BiConsumer<TableView, CommitPlan> planFence;
     private final BooleanSupplier isDraining;
     private final Map<Long, JobDeletion> deletionsById = new TreeMap<>();
@@ -58,6 +59,7 @@ final class EpochPlanner implements DataPlanner {
         requests = new RequestPlanner(context, changes);
         schemas = new SchemaPlanner(context, changes);
         successors = new SuccessorCheck(context);
+        rolledBackTimes = new RolledBackTimes(context.createPlannerContext(), context.store);
         batcher = new CommitBatcher(context.loop, context.alarm);
         proposer = new Proposer(context.environment.log(), context.loop, context.alarm);
     }
@@ -105,6 +107,7 @@ final class EpochPlanner implements DataPlanner {
                         .isPresent()) {
             plan.requireFence();
         }
+        rolledBackTimes.startDueRemoval(view);
         context.lostJobs.startDueRead(view, context.hasStateVersion5);
         context.lostJobs.planFence(view, !jobStates.isEmpty(), plan);
         // A committer without jobs ends with its last request or deletion, so no later commit would add the omitted

@@ -1,5 +1,7 @@
 package io.epochsink.coordinator.table;
 
+import static java.util.Objects.requireNonNull;
+
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.coordinator.table.plan.PlannerContext;
 import io.epochsink.runtime.ExponentialBackoff;
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Like {@link LostEpochs}, for the jobs that the cluster's state lacks too. It reads the table's job records once in each term,
- * and after each restore. Requests wait for that, and omit the table's times only if the store refuses the records or one is damaged.
+ * and after each restore or retirement. Requests wait for that, and omit the table's times only if the store refuses the records or one is damaged.
  */
 final class LostJobs {
     /** The next epoch of a busy table adds the omitted times, and a fence would delay it. */
@@ -75,7 +77,7 @@ final class LostJobs {
         if (calls.isFree()) {
             long startCount = invalidationCount;
             calls.startCall(store.readJobRecords(view, migrates), result -> {
-                if (startCount == invalidationCount) {
+                if (startCount == invalidationCount && result.coversView(requireNonNull(lastView))) {
                     records = result;
                     readStartNanos = null;
                     uuidsByLostJob = null;
@@ -151,6 +153,9 @@ final class LostJobs {
                                 .locations()
                                 .equals(lastView.getVersion().locations()))) {
             invalidationCount++;
+            records = null;
+        }
+        if (records != null && !records.coversView(view)) {
             records = null;
         }
         lastView = view;

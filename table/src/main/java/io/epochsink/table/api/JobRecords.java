@@ -9,4 +9,9 @@ public interface JobRecords {
      * brought back. The values are UUIDs for new watermarks. It performs no I/O.
      */
     Map<String, String> listLostJobs(TableView view);
+
+    /** Returns false if the result for {@code view} depends on records that the read has skipped. */
+    default boolean coversView(TableView view) {
+        return true;
+    }
 }

@@ -39,6 +39,11 @@ public interface TableStore extends AutoCloseable {
     /** Sends one catalog call. A request may be sent several times, also concurrently. The future never fails. */
     CompletableFuture<CallOutcome> sendRequest(CommitRequest request);
 
+    /** Removes {@link TableVersion#TIME_PROPERTIES}, unless {@code main} has moved since {@code view}. It adds no snapshot. */
+    default CompletableFuture<Void> removeTableTimes(TableView view) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /**
      * Reads the position of a job at {@code watermark} from the ledger. Fails with {@link InvalidJobException} if the
      * ledger entry is missing, or if its chain of digests does not pass through {@code ancestor}. Every chain passes
@@ -52,7 +57,7 @@ public interface TableStore extends AutoCloseable {
     }
 
     /**
-     * Reads the records of the table's jobs. With {@code migrates}, it first stores those that the table's earlier jobs lack.
+     * Reads the job records that can show a job to be lost in {@code view}. With {@code migrates}, it first stores those that the table's earlier jobs lack.
      * Fails with {@link StorageOutageException} if the error is transient.
      */
     default CompletableFuture<JobRecords> readJobRecords(TableView view, boolean migrates) {

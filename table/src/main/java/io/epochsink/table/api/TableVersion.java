@@ -1,5 +1,6 @@
 package io.epochsink.table.api;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
@@ -7,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ public record TableVersion(
     public static final String OWNER_TABLE_PROPERTY = "epochsink.owner.table";
     public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
     public static final String SAVED_THROUGH_PROPERTY = "epochsink.table-saved-through";
+    public static final Set<String> TIME_PROPERTIES = ImmutableSet.of(SOURCE_TIME_PROPERTY, SAVED_THROUGH_PROPERTY);
 
     /** Describes a version whose only known rollbacks are those of its retained {@code snapshots}. */
     public TableVersion(

@@ -27,9 +27,13 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.UpdateRequirement;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Loads one table and sends requests to it. Methods are thread-safe and block. */
@@ -169,6 +173,19 @@ public final class TableClient {
             new RollbackAcceptance(storage).addToRequest(request);
         }
         return request;
+    }
+
+    /** Has no effect if {@code main} has moved since {@code base}. */
+    public void removeProperties(LoadedTable base, Set<String> keys) {
+        TableMetadata metadata = base.getMetadata();
+        SnapshotRef main = metadata.ref(SnapshotRef.MAIN_BRANCH);
+        UpdateTableRequest request = new UpdateTableRequest(
+                List.of(
+                        new UpdateRequirement.AssertTableUUID(metadata.uuid()),
+                        new UpdateRequirement.AssertRefSnapshotID(
+                                SnapshotRef.MAIN_BRANCH, main == null ? null : main.snapshotId())),
+                List.of(new MetadataUpdate.RemoveProperties(keys)));
+        catalog.updateTable(identifier, request, metadata);
     }
 
     public CallOutcome sendRequest(PinnedRequest request) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The job records of all tables that have had one name. Methods block. */
 public record JobRecordStore(ObjectStorage storage, String directory, Executor executor, JobRecordCache cache) {
@@ -42,11 +43,15 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
 
     /** Returns every record, by its location. */
     public Map<String, JobRecord> readRecords() {
-        return readPrefix(directory);
+        return readRecordsOfJobs(job -> true);
+    }
+
+    public Map<String, JobRecord> readRecordsOfJobs(Predicate<String> includesJob) {
+        return readPrefix(directory, includesJob);
     }
 
     public Collection<JobRecord> readRecords(String job) {
-        return readPrefix(directory + job + "/").values();
+        return readPrefix(directory + job + "/", name -> true).values();
     }
 
     /** A repetition, also a late one by a deposed committer, stores the same object again. */
@@ -98,14 +103,20 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
                 .join();
     }
 
-    private Map<String, JobRecord> readPrefix(String prefix) {
+    private Map<String, JobRecord> readPrefix(String prefix, Predicate<String> includesJob) {
         Map<String, JobRecord> records = new ConcurrentSkipListMap<>();
         runInParallel(
                 Streams.stream(storage.listObjects(prefix))
                         .filter(object -> object.location().endsWith(EXTENSION))
+                        .filter(object -> includesJob.test(parseJobName(object.location())))
                         .toList(),
                 object -> records.put(object.location(), cache.getOrRead(object, () -> readRecord(object.location()))));
         return records;
+    }
+
+    private static String parseJobName(String location) {
+        int end = location.lastIndexOf('/');
+        return location.substring(location.lastIndexOf('/', end - 1) + 1, end);
     }
 
     private JobRecord readRecord(String location) {

@@ -31,6 +31,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,9 +62,15 @@ public final class JobRecordMigration {
 
     /** Returns the stored and the derived records by location, and stores nothing. */
     public Map<String, JobRecord> readRecords() {
+        return readRecords(job -> true);
+    }
+
+    /** Like {@link #readRecords()}, but may skip the records of other jobs than those that {@code includesJob} accepts. */
+    public Map<String, JobRecord> readRecords(Predicate<String> includesJob) {
         // The order matters: a listing from before the completion can lack records.
         boolean isComplete = isComplete();
-        Map<String, JobRecord> records = new TreeMap<>(store.readRecords());
+        Map<String, JobRecord> records =
+                new TreeMap<>(store.readRecordsOfJobs(job -> !isComplete || includesJob.test(job)));
         if (!isComplete) {
             records.putAll(deriveRecords(records.values()));
         }

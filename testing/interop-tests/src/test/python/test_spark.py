@@ -137,11 +137,10 @@ def test_lands_a_correction(ingestion: Ingestion, mode: str, depot: int) -> None
     assert scan.to_arrow().sort_by("sequence")["amount_cents"].to_pylist() == [100, 100, 100, 55]
 
 
-def test_lands_a_correction_that_conflicts_with_every_epoch_while_the_job_is_paused(ingestion: Ingestion) -> None:
+def correct_while_paused(ingestion: Ingestion, statement: str) -> None:
     def try_correction() -> bool:
         try:
-            # Column bounds cannot exclude a file by this filter, so each new epoch would fail the validation.
-            ingestion.run_query(f"UPDATE {EVENTS} SET amount_cents = 77 WHERE hash(depot, sequence) = hash(2, 5L)")
+            ingestion.run_query(statement)
         except Py4JJavaError as error:
             # The last epochs and their compaction land after the pause.
             if "ValidationException" not in str(error):
@@ -154,6 +153,11 @@ def test_lands_a_correction_that_conflicts_with_every_epoch_while_the_job_is_pau
         wait_until(try_correction, "the correction has landed")
     finally:
         ingestion.cluster.run_job_command("resume", JOB)
+
+
+def test_lands_a_correction_that_conflicts_with_every_epoch_while_the_job_is_paused(ingestion: Ingestion) -> None:
+    # Column bounds cannot exclude a file by this filter, so each new epoch would fail the validation.
+    correct_while_paused(ingestion, f"UPDATE {EVENTS} SET amount_cents = 77 WHERE hash(depot, sequence) = hash(2, 5L)")
     ingestion.wait_for_appended_rows()
 
     rows = ingestion.run_query(f"SELECT depot, sequence, amount_cents FROM {EVENTS} WHERE depot = 2")
@@ -165,6 +169,9 @@ def test_documented_query_returns_the_rows_that_came_after_their_hour_was_billed
     ingestion.wait_for_appended_rows()
     assert ingestion.run_documented_script(0)
     repeat_until_committed(lambda: ingestion.run_documented_script(1))
+    assert ingestion.run_documented_script(2) == []
+
+    correct_while_paused(ingestion, f"UPDATE {EVENTS} SET amount_cents = 101 WHERE depot = 0 AND sequence = 1")
     assert ingestion.run_documented_script(2) == []
 
     ingestion.cluster.append_rows("late.jsonl", [create_row(DEPOT_COUNT, 0) | {"amount_cents": 31}])

@@ -5,32 +5,54 @@ A list from `read_values` may be empty: a dead letter or a stopped job loses no 
 
 import pytest
 
+from harness.conditions import wait_for_precondition
 from harness.formats import define_record
+
+
+def wait_for_warning(cluster, path):
+    """Return the first status whose `blocked_by` names `path`. Any delay of the job takes precedence there."""
+
+    def find_status():
+        status = cluster.get_status()
+        return status if path in status["blocked_by"] else None
+
+    return wait_for_precondition(find_status, f"a status that names {path}")
 
 
 def test_misspelled_json_mapping_is_reported(cluster, create_job):
     job = create_job()
     optional_mapping = {"from": "value.code", "optional": True}
-    keys = {"columns": {"id": "long", "amount_cents": "long", "coupon": "string"}, "on_unknown_field": "add_column"}
+    keys = {"columns": {"id": "long", "amount_cents": "long", "coupon": "string"}, "on_unknown_field": "ignore"}
     job.submit_job({"mapping": {"amount_cents": "value.cnets", "coupon": optional_mapping}}, **keys)
-    job.save_records(*({"id": row_id, "cents": 500} for row_id in range(1000)))
+    job.save_records(*({"id": row_id, "cents": None} for row_id in range(1000)))
     status = cluster.get_status()
-    assert status["unmatched_mappings"] == ["amount_cents", "coupon"]
+    assert status["phase"] == "failed"
     assert "value.cnets" in status["blocked_by"]
+    assert job.read_rows() == []
+
+    source = job.source | {"mapping": {"amount_cents": "value.cents", "coupon": optional_mapping}}
+    cluster.run_command("job", "update", cluster.write_job_file("a", pool="main", source=source, **keys))
+    cluster.run_command("job", "resume", "a")
+    cluster.require_records("a", 1000)
+    status = wait_for_warning(cluster, "value.cents")
+    assert status["unmatched_mappings"] == ["amount_cents", "coupon"]
     assert "coupon" not in status["blocked_by"]
     assert "mapping" not in [blocker["cause"] for blocker in status["blockers"]]
 
-    job.save_records({"id": 1000, "cnets": 500})
+    job.save_records({"id": 1000, "cents": 500})
     cluster.restart_process("c0")
     job.save_records({"id": 1001})
     status = cluster.get_status()
     assert status["unmatched_mappings"] == ["coupon"]
-    assert "value.cnets" not in status["blocked_by"]
+    assert "value.cents" not in status["blocked_by"]
+    assert [row["amount_cents"] for row in job.read_rows()] == [None] * 1000 + [500, None]
 
-    source = job.source | {"mapping": {"amount_cents": "value.cents", "coupon": optional_mapping}}
+    job.save_records({"id": 1002, "total": None})
+    source = job.source | {"mapping": {"amount_cents": "value.total", "coupon": optional_mapping}}
     cluster.run_command("job", "update", cluster.write_job_file("a", pool="main", source=source, **keys))
-    job.save_records({"id": 1002})
-    assert "value.cents" in cluster.get_status()["blocked_by"]
+    job.save_records({"id": 1003})
+    assert wait_for_warning(cluster, "value.total")["unmatched_mappings"] == ["amount_cents", "coupon"]
+    assert job.read_values(1003, "amount_cents") == [None]
 
 
 def test_mapping_that_no_kafka_record_matches_is_refused(cluster, kafka):

@@ -87,13 +87,21 @@ public final class AdminClient implements AutoCloseable {
     @CanIgnoreReturnValue
     public JobDetails submitJob(JobFile file) {
         BindingCheck.checkSubmission(file.buildSpec(Instant.EPOCH), Map.of(), new PrintWriter(Writer.nullWriter()));
-        return submitJob(file, Map.of());
+        return submitJob(
+                file,
+                Map.of(),
+                NewMappingCheck.checkMappings(
+                        file,
+                        () -> findJob(file.buildSpec(Instant.EPOCH).getName()).map(JobDetails::getSpec),
+                        () -> checkJob(file, /* isUpdate= */ true).getHasWatermark(),
+                        Map.of(),
+                        new PrintWriter(Writer.nullWriter())));
     }
 
     /** {@code kafkaProperties} hold the credentials of the registry from whose schema a missing table is created. */
     @CanIgnoreReturnValue
-    public JobDetails submitJob(JobFile file, Map<String, String> kafkaProperties) {
-        JobSpec spec = buildSubmittedSpec(file);
+    JobDetails submitJob(JobFile file, Map<String, String> kafkaProperties, List<String> unconfirmedColumns) {
+        JobSpec spec = addUnconfirmedMappings(buildSubmittedSpec(file), unconfirmedColumns);
         try {
             return submitJob(spec);
         } catch (AdminException error) {
@@ -142,15 +150,20 @@ public final class AdminClient implements AutoCloseable {
      * @return the names of the {@link JobSpec} fields that differ
      */
     public List<String> updateJob(JobFile file, boolean isDryRun) {
+        return updateJob(file, isDryRun, List.of());
+    }
+
+    List<String> updateJob(JobFile file, boolean isDryRun, List<String> unconfirmedColumns) {
         String name = file.buildSpec(Instant.EPOCH).getName();
         JobSpec current = (isDryRun ? getJob(name) : getJobForChange(name)).getSpec();
-        JobSpec spec = file.buildSpec(
-                SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
-                        ? generator.startTime()
-                        : Instant.now());
+        Instant startTime = SourceSpecs.parseOptions(current.getSource()) instanceof GeneratorOptions generator
+                ? generator.startTime()
+                : Instant.now();
+        JobSpec spec = addUnconfirmedMappings(file.buildSpec(startTime), unconfirmedColumns);
         ReplaceSpec.Builder change =
                 ReplaceSpec.newBuilder().setExpected(current).setSpec(spec).setDryRun(isDryRun);
         change.getSpecBuilder()
+                .addAllUnconfirmedMappings(NewMappingCheck.listRemainingColumns(current, spec))
                 .getSourceBuilder()
                 .setPayloadDigest(SourceSpecs.computeUpdatedPayloadDigest(current.getSource(), spec.getSource()));
         if (spec.getAutoscale() && current.getAutoscale()) {
@@ -175,6 +188,7 @@ public final class AdminClient implements AutoCloseable {
             DeclarationRecorder.storeDeclarations(this, spec);
         }
         return JobSpec.getDescriptor().getFields().stream()
+                .filter(field -> field.getNumber() != JobSpec.UNCONFIRMED_MAPPINGS_FIELD_NUMBER)
                 .filter(field ->
                         !current.getField(field).equals(change.getSpec().getField(field)))
                 .map(FieldDescriptor::getName)
@@ -382,6 +396,14 @@ public final class AdminClient implements AutoCloseable {
     @CanIgnoreReturnValue
     private <T> T call(Function<AdminBlockingStub, T> method) {
         return caller.call(timeout, ATTEMPT_TIMEOUT, method);
+    }
+
+    /** A cluster below state version 6 would refuse the field. */
+    private JobSpec addUnconfirmedMappings(JobSpec spec, List<String> columns) {
+        int stateVersion = columns.isEmpty() ? 0 : getClusterStatus().getFormatVersion();
+        return stateVersion > 0 && stateVersion < 6
+                ? spec
+                : spec.toBuilder().addAllUnconfirmedMappings(columns).build();
     }
 
     private JobSpec buildSubmittedSpec(JobFile file) {

@@ -37,7 +37,8 @@ final class BindingCheck {
     /** Refuses a misspelled mapping. Only writers need to reach the registry, and they repeat the check, so its failure is only printed. */
     static void checkSubmission(JobSpec spec, Map<String, String> kafkaProperties, PrintWriter out) {
         if (SourceSpecs.parseOptions(spec.getSource()).format().mappings().stream()
-                .anyMatch(mapping -> mapping.origin() == ColumnMapping.Origin.VALUE)) {
+                .anyMatch(mapping -> mapping.origin() != ColumnMapping.Origin.HEADER
+                        && !mapping.path().isEmpty())) {
             new BindingCheck(spec, kafkaProperties, out).checkMappings();
         }
     }

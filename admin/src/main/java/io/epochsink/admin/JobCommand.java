@@ -57,30 +57,31 @@ public final class JobCommand {
         }
         try (AdminClient client = connection.openForChange()) {
             for (JobFile jobFile : jobFiles) {
-                checkNewFields(client, jobFile, kafkaProperties);
+                List<String> unconfirmedColumns = checkNewFields(client, jobFile, kafkaProperties);
                 if (isDryRun) {
                     checkJob(client, jobFile, kafkaProperties);
                 } else {
-                    submitJob(client, jobFile, kafkaProperties);
+                    submitJob(client, jobFile, kafkaProperties, unconfirmedColumns);
                 }
             }
         }
     }
 
-    /** Refuses what would give only nulls or bad records, unless the job already runs with it. */
-    private void checkNewFields(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) {
+    /** Refuses what would give only nulls or bad records, unless the job already runs with it. Returns the columns of the unconfirmed mappings. */
+    private List<String> checkNewFields(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) {
         JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
         Supplier<Optional<JobSpec>> existingJob = Suppliers.memoize(() -> client.listJobs().stream()
                 .map(JobDetails::getSpec)
                 .filter(existing -> existing.getName().equals(spec.getName()))
                 .findFirst())::get;
         Supplier<JobCheck> table = () -> client.checkJob(jobFile, /* isUpdate= */ true);
-        NewMappingCheck.checkMappings(
+        List<String> unconfirmedColumns = NewMappingCheck.checkMappings(
                 jobFile, existingJob, () -> table.get().getHasWatermark(), kafkaProperties, getOut());
         if (SourceSpecs.parseOptions(spec.getSource()).format().format() == FormatOptions.Format.AVRO
                 && existingJob.get().isEmpty()) {
             new BindingCheck(spec, kafkaProperties, getOut()).checkUnions(table.get());
         }
+        return unconfirmedColumns;
     }
 
     private void checkJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) throws IOException {
@@ -92,11 +93,13 @@ public final class JobCommand {
                         spec.getName(), check.hasLayout() ? "existing" : "new", spec.getTable());
     }
 
-    private void submitJob(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties)
+    private void submitJob(
+            AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties, List<String> unconfirmedColumns)
             throws IOException {
         JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
         BindingCheck.checkSubmission(spec, kafkaProperties, getOut());
-        JobStatus job = client.submitJob(jobFile, kafkaProperties).getStatus();
+        JobStatus job =
+                client.submitJob(jobFile, kafkaProperties, unconfirmedColumns).getStatus();
         getOut().printf("Job %s writes to %s, after epoch %d.%n", job.getName(), job.getTable(), job.getSavedEpoch());
         if (job.getTargetWriterCount() != spec.getWriterCount()) {
             getOut().printf(
@@ -115,11 +118,11 @@ public final class JobCommand {
         JobFile jobFile = JobFile.read(file);
         String job = jobFile.buildSpec(Instant.EPOCH).getName();
         try (AdminClient client = connection.openForChange()) {
-            checkNewFields(client, jobFile, kafka.loadProperties());
+            List<String> unconfirmedColumns = checkNewFields(client, jobFile, kafka.loadProperties());
             if (!isDryRun) {
                 BindingCheck.checkSubmission(jobFile.buildSpec(Instant.EPOCH), kafka.loadProperties(), getOut());
             }
-            List<String> changes = client.updateJob(jobFile, isDryRun);
+            List<String> changes = client.updateJob(jobFile, isDryRun, unconfirmedColumns);
             JobSpec spec = jobFile.buildSpec(Instant.now());
             if (isDryRun) {
                 new DryRun(kafka.loadProperties(), getOut())

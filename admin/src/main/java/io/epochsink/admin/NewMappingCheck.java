@@ -9,11 +9,14 @@ import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.TreeMultimap;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.binding.BindingReport;
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.options.ColumnMapping.Origin;
 import io.epochsink.sources.options.DeclaredMapping;
+import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.SourceOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import io.epochsink.sources.schema.JsonTypes;
@@ -28,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -41,11 +43,14 @@ final class NewMappingCheck {
 
     private final List<ColumnMapping> unmatched;
     private final SetMultimap<Origin, String> sampledNames = TreeMultimap.create();
-    /** The records that can show a path: all for a header, and otherwise those whose key or value is a JSON object. */
+    /** The records that can show a path: all for a header, and otherwise those whose key or value is a JSON object without a schema. */
     private final Multiset<Origin> recordCounts = EnumMultiset.create(Origin.class);
 
-    private NewMappingCheck(List<ColumnMapping> mappings) {
+    private final boolean hasRegistry;
+
+    private NewMappingCheck(List<ColumnMapping> mappings, boolean hasRegistry) {
         unmatched = mappings;
+        this.hasRegistry = hasRegistry;
     }
 
     /**
@@ -54,38 +59,40 @@ final class NewMappingCheck {
      *
      * @param hasWatermark whether the table has the job's watermark. If the cluster has lost that job, its mappings are unknown, and a
      *     failed check is only printed.
+     * @return the columns of the new mappings that neither a schema nor the sample confirms, and that are not optional
      */
-    static void checkMappings(
+    @CanIgnoreReturnValue
+    static List<String> checkMappings(
             JobFile file,
             Supplier<Optional<JobSpec>> existingJob,
             BooleanSupplier hasWatermark,
             Map<String, String> kafkaProperties,
             PrintWriter out) {
-        SourceOptions source =
-                SourceSpecs.parseOptions(file.buildSpec(Instant.EPOCH).getSource());
+        JobSpec newSpec = file.buildSpec(Instant.EPOCH);
+        SourceOptions source = SourceSpecs.parseOptions(newSpec.getSource());
         List<ColumnMapping> mappings = new ArrayList<>(source.format().mappings());
         mappings.removeIf(mapping -> mapping.path().isEmpty());
         if (mappings.isEmpty()) {
-            return;
+            return List.of();
         }
         Optional<JobSpec> existing = existingJob.get();
         existing.ifPresent(spec -> mappings.removeAll(
                 SourceSpecs.parseOptions(spec.getSource()).format().mappings()));
+        List<String> newColumns = mappings.stream().map(ColumnMapping::column).toList();
+        mappings.removeIf(mapping -> newSpec.getOptionalMappingsList().contains(mapping.column()));
+        if (!mappings.stream().allMatch(source.format()::lacksSchema)) {
+            // BindingCheck refuses a path that the schemas exclude.
+            mappings.removeIf(BindingReport.readSchemas(newSpec, kafkaProperties)::declaresField);
+        }
         try {
-            for (DeclaredMapping declared : file.listMappings()) {
-                Predicate<ColumnMapping> isDeclared =
-                        mapping -> mapping.column().equals(declared.column());
-                if (mappings.stream().anyMatch(isDeclared)) {
-                    checkSyntax(declared);
-                }
-                if (declared.isOptional()) {
-                    mappings.removeIf(isDeclared);
-                }
-            }
-            // BindingCheck compares the other paths with their schema.
-            mappings.removeIf(mapping -> !source.format().lacksSchema(mapping));
-            if (!mappings.isEmpty()) {
-                new NewMappingCheck(mappings).checkSample(source, kafkaProperties, out);
+            file.listMappings().stream()
+                    .filter(declared -> newColumns.contains(declared.column()))
+                    .forEach(NewMappingCheck::checkSyntax);
+            if (mappings.stream()
+                    .anyMatch(mapping -> mapping.origin() != Origin.VALUE
+                            || source.format().format() == FormatOptions.Format.JSON)) {
+                new NewMappingCheck(mappings, source.format().registryUrl().isPresent())
+                        .checkSample(source, kafkaProperties, out);
             }
         } catch (AdminException refusal) {
             if (existing.isPresent() || !hasWatermark.getAsBoolean()) {
@@ -93,6 +100,19 @@ final class NewMappingCheck {
             }
             out.println("Warning: " + refusal.getMessage());
         }
+        return mappings.stream().map(ColumnMapping::column).toList();
+    }
+
+    /** Returns the columns of the unconfirmed mappings of {@code current} that {@code updated} still requires. */
+    static List<String> listRemainingColumns(JobSpec current, JobSpec updated) {
+        List<ColumnMapping> kept = new ArrayList<>(
+                SourceSpecs.parseOptions(current.getSource()).format().mappings());
+        kept.retainAll(SourceSpecs.parseOptions(updated.getSource()).format().mappings());
+        return current.getUnconfirmedMappingsList().stream()
+                .filter(column ->
+                        kept.stream().anyMatch(mapping -> mapping.column().equals(column)))
+                .filter(column -> !updated.getOptionalMappingsList().contains(column))
+                .toList();
     }
 
     static void checkSyntax(DeclaredMapping mapping) {
@@ -138,10 +158,10 @@ final class NewMappingCheck {
         JsonNode key = parseJson(record.key());
         JsonNode value = parseJson(record.value());
         countRecord(Origin.HEADER, record.headerNames().iterator());
-        if (key.isObject()) {
+        if (key.isObject() && !namesSchema(record, "key", record.key())) {
             countRecord(Origin.KEY, key.fieldNames());
         }
-        if (value.isObject()) {
+        if (value.isObject() && !namesSchema(record, "value", record.value())) {
             countRecord(Origin.VALUE, value.fieldNames());
         }
         unmatched.removeIf(mapping -> switch (mapping.origin()) {
@@ -150,6 +170,15 @@ final class NewMappingCheck {
             default -> hasPath(value, mapping.path(), mapping.column().contains("."));
         });
         return !unmatched.isEmpty();
+    }
+
+    /** Its schema can declare a field that the record omits. {@code part} is {@code key} or {@code value}. */
+    private boolean namesSchema(SourceSampler.SampledRecord record, String part, ByteString content) {
+        return hasRegistry
+                && (JsonTypes.measurePrefix(content.toByteArray()) > 0
+                        || record.headerNames().stream()
+                                .anyMatch(name -> name.equals("__" + part + "_schema_id")
+                                        || name.startsWith("apicurio." + part + ".")));
     }
 
     /** A key can spell several names. The path of a nested column {@code entersItems} of lists and maps. */

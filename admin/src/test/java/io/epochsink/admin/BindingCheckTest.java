@@ -12,7 +12,10 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +70,26 @@ class BindingCheckTest {
         JobSpec misspelled = readSpec("{cents: value.amout}");
         assertThatThrownBy(() -> BindingCheck.checkSubmission(misspelled, Map.of(), new PrintWriter(output)))
                 .hasMessageContaining("the schema has no field amout for source.mapping.cents");
+    }
+
+    @Test
+    void submissionIsRefusedIfTheKeySchemaLacksTheOnlyMappedField() throws IOException {
+        registry.registerSchema("scans-key", "PROTOBUF", "syntax = 'proto3'; message Key { int64 customer_id = 1; }");
+        JobSpec misspelled = readSpec("{customer: key.customerid}");
+
+        assertThatThrownBy(() -> BindingCheck.checkSubmission(misspelled, Map.of(), new PrintWriter(output)))
+                .hasMessageContaining("the schema has no field customerid");
+    }
+
+    @Test
+    void mappingIsUnconfirmedOnlyWithoutASchemaThatDeclaresIt() throws IOException {
+        JobFile file = JobFile.read(writeJob("{tax: value.tax}", ""));
+        Supplier<List<String>> check = () ->
+                NewMappingCheck.checkMappings(file, Optional::empty, () -> false, Map.of(), new PrintWriter(output));
+        assertThat(check.get()).isEmpty();
+
+        registry.setAvailable(false);
+        assertThat(check.get()).containsExactly("tax");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.epochsink.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.kafkabroker.FakeRegistry;
 import io.epochsink.kafkabroker.KafkaBroker;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -89,6 +90,16 @@ class KafkaSampleTest {
         otherSourceKeys = "schema_file: scan.json,";
 
         assertThatThrownBy(() -> checkMappings("a: key.cnets")).hasMessageContaining("they have [\"id\"]");
+    }
+
+    @Test
+    void registryDoesNotExemptAKeyOrValueWithoutASchema() throws IOException {
+        try (FakeRegistry registry = new FakeRegistry(false)) {
+            otherSourceKeys = "schema_registry_url: '%s',".formatted(registry.getUrl());
+
+            assertThatThrownBy(() -> checkMappings("a: key.cnets")).hasMessageContaining("they have [\"id\"]");
+            assertThatThrownBy(() -> checkMappings("a: value.cnets")).hasMessageContaining("sampled records has cnets");
+        }
     }
 
     @Test

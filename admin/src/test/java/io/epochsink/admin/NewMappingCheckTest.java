@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.v1.JobSpec;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -13,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NewMappingCheckTest {
@@ -54,8 +57,8 @@ class NewMappingCheckTest {
                 "value.\"unit price\"",
                 "{from: value.rare, optional: true}"
             })
-    void matchingOrOptionalPathIsAccepted(String mapping) {
-        assertThatNoException().isThrownBy(() -> checkMapping(mapping));
+    void matchingOrOptionalPathIsAccepted(String mapping) throws IOException {
+        assertThat(checkMapping(mapping)).isEmpty();
     }
 
     @Test
@@ -124,8 +127,33 @@ class NewMappingCheckTest {
         assertThatThrownBy(() -> checkMapping("value.cnets")).isInstanceOf(AdminException.class);
     }
 
-    private void checkMapping(String mapping) throws IOException {
-        NewMappingCheck.checkMappings(
+    @Test
+    void mappingIsUnconfirmedOnAnEmptySourceAndAfterAWarning() throws IOException {
+        hasWatermark = true;
+        assertThat(checkMapping("value.cnets")).containsExactly("cents");
+
+        hasWatermark = false;
+        Files.writeString(directory.resolve("a.jsonl"), "");
+        assertThat(checkMapping("value.cnets")).containsExactly("cents");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"value.cnets | 1", "value.cents | 0", "{from: value.cnets, optional: true} | 0"})
+    void updateKeepsOnlyAnUnchangedMappingUnconfirmed(String mapping, int expectedCount) throws IOException {
+        JobSpec current = writeJobFile("value.cnets").buildSpec(Instant.EPOCH).toBuilder()
+                .addUnconfirmedMappings("cents")
+                .build();
+
+        assertThat(NewMappingCheck.listRemainingColumns(
+                        current, writeJobFile(mapping).buildSpec(Instant.EPOCH)))
+                .hasSize(expectedCount);
+    }
+
+    @CanIgnoreReturnValue
+    private List<String> checkMapping(String mapping) throws IOException {
+        return NewMappingCheck.checkMappings(
                 writeJobFile(mapping), () -> existingJob, () -> hasWatermark, Map.of(), new PrintWriter(output));
     }
 

@@ -61,11 +61,12 @@ final class JobDefinitions {
                 .setWriterCount(current.getWriterCount())
                 .setMinWriterCount(current.getMinWriterCount())
                 .build();
-        if (removePayloadDigest(rescaled).equals(removePayloadDigest(current))) {
+        if (removeDerivedFields(rescaled).equals(removeDerivedFields(current))) {
             return;
         }
         List<String> changedFields = JobSpec.getDescriptor().getFields().stream()
                 .filter(field -> !SCALE_FIELDS.contains(field.getNumber()))
+                .filter(field -> field.getNumber() != JobSpec.UNCONFIRMED_MAPPINGS_FIELD_NUMBER)
                 .filter(field -> !current.getField(field).equals(submitted.getField(field)))
                 .map(FieldDescriptor::getName)
                 .toList();
@@ -82,9 +83,10 @@ final class JobDefinitions {
                         .formatted(name, minimum, maximum, Integer.toUnsignedString(value)));
     }
 
-    /** The digest is derived from the source's options, in a way that depends on the release of the command. */
-    private static JobSpec removePayloadDigest(JobSpec spec) {
+    /** These depend on the release of the command, and on what it could read of the source. */
+    private static JobSpec removeDerivedFields(JobSpec spec) {
         return spec.toBuilder()
+                .clearUnconfirmedMappings()
                 .setSource(spec.getSource().toBuilder().clearPayloadDigest())
                 .build();
     }

@@ -140,6 +140,9 @@ final class JobTransitions {
         if (epoch.getMatchedMappingsCount() > 0) {
             next.clearMatchedMappings().putAllMatchedMappings(epoch.getMatchedMappingsMap());
         }
+        if (epoch.getFoundMappingsCount() > 0) {
+            next.clearFoundMappings().putAllFoundMappings(epoch.getFoundMappingsMap());
+        }
         return next.build();
     }
 

@@ -99,6 +99,9 @@ public final class JsonDecoder implements RecordDecoder {
 
     private void readValue(JsonDestination destination, Token token, RowBuilder row) throws InvalidValueException {
         Field field = destination.column;
+        if (token == Token.NULL) {
+            markRoutesPresent(destination, row);
+        }
         if (field == null) {
             readValueWithoutColumn(destination, token, row);
         } else if (token == Token.NULL) {
@@ -119,6 +122,14 @@ public final class JsonDecoder implements RecordDecoder {
             readMembers(destination, field, row);
         } else {
             readArray(destination, field, token, row);
+        }
+    }
+
+    /** A null or an empty list refutes no mapping that leads into it. */
+    private static void markRoutesPresent(JsonDestination destination, RowBuilder row) {
+        List<Target.Route> routes = destination.target.routes();
+        for (int index = 0; index < routes.size(); index++) {
+            row.markPresent(routes.get(index).column());
         }
     }
 
@@ -231,9 +242,13 @@ public final class JsonDecoder implements RecordDecoder {
         }
         JsonDestination element = array.getElement(list);
         row.startList(list);
-        for (boolean isFirst = true; reader.moveToNextItem(']', isFirst); isFirst = false) {
+        boolean isFirst = true;
+        for (; reader.moveToNextItem(']', isFirst); isFirst = false) {
             row.startElement(list);
             readValue(element, reader.readToken(), row);
+        }
+        if (isFirst) {
+            markRoutesPresent(array, row);
         }
         row.endList(list);
     }
@@ -242,7 +257,8 @@ public final class JsonDecoder implements RecordDecoder {
         Field entry = map.children[0];
 
         row.startList(map);
-        for (boolean isFirst = true; reader.moveToNextItem('}', isFirst); isFirst = false) {
+        boolean isFirst = true;
+        for (; reader.moveToNextItem('}', isFirst); isFirst = false) {
             row.startElement(map);
             row.startStruct(entry);
             reader.readKey();
@@ -250,6 +266,9 @@ public final class JsonDecoder implements RecordDecoder {
             scalars.writeToken(entry.children[0], Token.KEY);
             readValue(value, reader.readToken(), row);
             row.endStruct(entry);
+        }
+        if (isFirst) {
+            markRoutesPresent(object, row);
         }
         row.endList(map);
     }

@@ -40,4 +40,9 @@ public interface RecordDecoder {
     default BitSet getMatchedMappings() {
         return new BitSet();
     }
+
+    /** Returns the indexes of the job's mappings whose path exists, as {@code Report.found_mappings} defines it. */
+    default BitSet getFoundMappings() {
+        return new BitSet();
+    }
 }

@@ -28,6 +28,7 @@ public final class RowBuilder {
     // By Field.ordinal. A schema is not recursive, so each field has at most one open value.
     private final boolean[] isWritten;
     private final boolean[] hasHadValue;
+    private final boolean[] hasHadNull;
     private final int[] outerRepetitionLevels;
     private final @Nullable MapKeys[] mapKeys;
     private int repetitionLevel;
@@ -41,6 +42,7 @@ public final class RowBuilder {
         this.largeRowListener = largeRowListener;
         isWritten = new boolean[root.endOrdinal];
         hasHadValue = new boolean[root.endOrdinal];
+        hasHadNull = new boolean[root.endOrdinal];
         outerRepetitionLevels = new int[root.endOrdinal];
         mapKeys = new MapKeys[root.endOrdinal];
     }
@@ -57,6 +59,16 @@ public final class RowBuilder {
     /** Returns whether any record so far, a bad one included, had a value for {@code field}. */
     public boolean hasHadValue(Field field) {
         return hasHadValue[field.ordinal];
+    }
+
+    /** Returns whether any record so far had a value or a null for {@code field}, and did not just omit it. */
+    public boolean hasBeenPresent(Field field) {
+        return hasHadValue[field.ordinal] || hasHadNull[field.ordinal];
+    }
+
+    /** Notes that the record has a null or an empty list on the path to the value of {@code field}. */
+    public void markPresent(Field field) {
+        hasHadNull[field.ordinal] = true;
     }
 
     public void startRow() {
@@ -93,7 +105,7 @@ public final class RowBuilder {
         Field[] children = struct.children;
         for (int index = 0; index < children.length; index++) {
             if (!isWritten[struct.firstChildOrdinal + index]) {
-                writeNull(children[index]);
+                writeOmitted(children[index]);
             }
         }
     }
@@ -130,6 +142,11 @@ public final class RowBuilder {
     }
 
     public void writeNull(Field field) throws InvalidValueException {
+        markPresent(field);
+        writeOmitted(field);
+    }
+
+    private void writeOmitted(Field field) throws InvalidValueException {
         markWritten(field);
         field.checkNullAllowed();
         writeLevels(field, field.definitionLevel - 1);

@@ -310,7 +310,7 @@ final class StagingGroup {
     @CanIgnoreReturnValue
     private Report.Builder addFiles(Report.Builder report, StagedEpoch staged) {
         if (!staged.recordCounts().isEmpty()) {
-            report.setMatchedMappings(staged.matchedMappings());
+            report.setMatchedMappings(staged.matchedMappings()).setFoundMappings(staged.foundMappings());
         }
         staged.unmatchedKeys()
                 .ifPresent(keys -> report.setListsUnmatchedKeys(true).addAllUnmatchedKeys(keys));

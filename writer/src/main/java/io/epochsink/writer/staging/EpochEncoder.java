@@ -102,6 +102,7 @@ final class EpochEncoder {
                     draft.getRefusedBytes() > 0 ? EpochLimit.EPOCH_LIMIT_STAGING_MEMORY : limit,
                     mergeUnmatchedKeys(),
                     progress.encodeMatchedMappings(),
+                    progress.encodeFoundMappings(),
                     new RowTimes(List.copyOf(progress.rowTimes)));
             batches = draft.listDataFileBatches().iterator();
             return encodeNextBatch(part);

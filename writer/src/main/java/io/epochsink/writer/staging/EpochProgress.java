@@ -24,13 +24,19 @@ final class EpochProgress {
     private final Map<Integer, SliceProgress> progressBySlice = new ConcurrentHashMap<>();
 
     private final BitSet matchedMappings = new BitSet();
+    private final BitSet foundMappings = new BitSet();
 
-    synchronized void addMatchedMappings(BitSet indexes) {
-        matchedMappings.or(indexes);
+    synchronized void addMappings(BitSet matchedIndexes, BitSet foundIndexes) {
+        matchedMappings.or(matchedIndexes);
+        foundMappings.or(foundIndexes);
     }
 
     synchronized ByteString encodeMatchedMappings() {
         return ByteString.copyFrom(matchedMappings.toByteArray());
+    }
+
+    synchronized ByteString encodeFoundMappings() {
+        return ByteString.copyFrom(foundMappings.toByteArray());
     }
 
     SliceProgress getSliceProgress(int slice) {

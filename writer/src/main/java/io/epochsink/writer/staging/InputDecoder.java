@@ -120,7 +120,9 @@ final class InputDecoder {
         if (schemaChange != null) {
             throw schemaChange;
         }
-        decoders.values().forEach(decoder -> epochProgress.addMatchedMappings(decoder.getMatchedMappings()));
+        decoders.values()
+                .forEach(
+                        decoder -> epochProgress.addMappings(decoder.getMatchedMappings(), decoder.getFoundMappings()));
         batch.flushRows();
         deadLetters.flushRows();
         if (request.getPayloadBytes() <= MAX_REUSING_REQUEST_BYTES) {

@@ -18,6 +18,7 @@ import java.util.Set;
  * @param limit why records were omitted, if any were
  * @param unmatchedKeys the only names under which an added column would change a row; empty if they are unknown
  * @param matchedMappings the value of {@code Report.matched_mappings}
+ * @param foundMappings the value of {@code Report.found_mappings}
  */
 public record StagedEpoch(
         List<StagedFile> files,
@@ -29,6 +30,7 @@ public record StagedEpoch(
         EpochLimit limit,
         Optional<Set<String>> unmatchedKeys,
         ByteString matchedMappings,
+        ByteString foundMappings,
         RowTimes rowTimes) {
     /** The result for a request without records. */
     public static final StagedEpoch EMPTY = new StagedEpoch(
@@ -40,6 +42,7 @@ public record StagedEpoch(
             List.of(),
             EpochLimit.EPOCH_LIMIT_FILES,
             Optional.of(Set.of()),
+            ByteString.EMPTY,
             ByteString.EMPTY,
             RowTimes.EMPTY);
 
@@ -69,6 +72,7 @@ public record StagedEpoch(
                 EpochLimit.EPOCH_LIMIT_FILES,
                 Optional.empty(),
                 ByteString.EMPTY,
+                ByteString.EMPTY,
                 RowTimes.EMPTY);
     }
 
@@ -83,6 +87,7 @@ public record StagedEpoch(
                 limit,
                 unmatchedKeys,
                 matchedMappings,
+                foundMappings,
                 rowTimes);
     }
 

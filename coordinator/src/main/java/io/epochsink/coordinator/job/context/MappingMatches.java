@@ -9,30 +9,77 @@ import io.epochsink.sources.options.FormatOptions;
 import io.epochsink.sources.options.SourceSpecs;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a job's mappings have given a value. It lasts for one term, and an update of the job starts another. */
 public final class MappingMatches {
     private final BitSet reportedIndexes = new BitSet();
+    private final BitSet foundIndexes = new BitSet();
     private boolean hasRecords;
+
+    /** A writer of release 0.5.0 does not report which paths exist, so its records refute none. */
+    private boolean hasRecordsOfEarlierRelease;
+
     private @Nullable FormatOptions format;
 
     public void addReport(Report report) {
         if (report.hasMatchedMappings()) {
             hasRecords = true;
             reportedIndexes.or(BitSet.valueOf(report.getMatchedMappings().toByteArray()));
+            foundIndexes.or(BitSet.valueOf(report.getFoundMappings().toByteArray()));
+            hasRecordsOfEarlierRelease |= !report.hasFoundMappings();
         }
     }
 
     /** Returns {@code epoch}, with all matches if {@code job} lacks one of them. */
     public PreparedEpoch addMatches(PreparedEpoch epoch, JobState job) {
         Map<String, String> matches = reportedIndexes.isEmpty() ? job.getMatchedMappingsMap() : listMatches(job);
-        return matches.equals(job.getMatchedMappingsMap())
-                ? epoch
-                : epoch.toBuilder().putAllMatchedMappings(matches).build();
+        PreparedEpoch.Builder result = epoch.toBuilder();
+        if (!matches.equals(job.getMatchedMappingsMap())) {
+            result.putAllMatchedMappings(matches);
+        }
+        Map<String, String> found = new TreeMap<>();
+        listUnconfirmedMappings(job, /* isFound= */ true)
+                .forEach(mapping -> found.put(mapping.column(), mapping.formatSource()));
+        if (!found.equals(job.getFoundMappingsMap())) {
+            result.putAllFoundMappings(found);
+        }
+        return result.build();
+    }
+
+    /** Returns why the rows of {@code reports}, which {@link #addReport} has taken, must not be saved. */
+    public Optional<String> findError(JobState job, Collection<Report> reports) {
+        if (reports.stream().allMatch(report -> report.getFilesCount() == 0 && report.getInlineRowsCount() == 0)) {
+            return Optional.empty();
+        }
+        return listUnconfirmedMappings(job, /* isFound= */ false).stream()
+                .findFirst()
+                .map(mapping ->
+                        "source.mapping.%s: none of the first records has %s, so they were not saved. Correct the path, or write %1$s: {from: %2$s, optional: true}, with job update; then run job resume"
+                                .formatted(mapping.column(), mapping.formatSource()));
+    }
+
+    private List<ColumnMapping> listUnconfirmedMappings(JobState job, boolean isFound) {
+        List<String> columns = job.getSpec().getUnconfirmedMappingsList();
+        List<ColumnMapping> mappings =
+                columns.isEmpty() ? List.of() : getFormat(job).mappings();
+        return IntStream.range(0, mappings.size())
+                .filter(index -> columns.contains(mappings.get(index).column()))
+                .filter(index -> isFound == isFound(job, mappings.get(index), index))
+                .mapToObj(mappings::get)
+                .toList();
+    }
+
+    private boolean isFound(JobState job, ColumnMapping mapping, int index) {
+        return hasRecordsOfEarlierRelease
+                || foundIndexes.get(index)
+                || mapping.formatSource().equals(job.getFoundMappingsMap().get(mapping.column()));
     }
 
     public void populateStatus(JobState job, JobStatus.Builder status) {

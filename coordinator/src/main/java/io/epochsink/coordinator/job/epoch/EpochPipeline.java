@@ -294,6 +294,12 @@ public final class EpochPipeline {
             }
             return;
         }
+        epoch.getReports().forEach(context.mappingMatches::addReport);
+        Optional<String> mappingError = context.mappingMatches.findError(context.getJob(), epoch.getReports());
+        if (mappingError.isPresent()) {
+            context.proposeRecord(round, CoordinatorRecord.newBuilder().setFailJob(mappingError.get()));
+            return;
+        }
         if (!context.alarm.checkOrArmDeadline(nextWriteNanos)) {
             return;
         }
@@ -333,7 +339,6 @@ public final class EpochPipeline {
     }
 
     private CompletableFuture<PreparedEpoch> startWrite(PendingEpoch epoch, Collection<Report> reports) {
-        reports.forEach(context.mappingMatches::addReport);
         // The record of a hash does not end the round.
         Map<Integer, Long> hashes = context.getJob().getFirstLinesHashesMap();
         JobState job = hashes.isEmpty()

@@ -14,8 +14,10 @@ import io.epochsink.sources.schema.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ final class MappingCheck {
     private final @Nullable SchemaRegistry registry;
     private final Table<String, RecordPart, CompletableFuture<Optional<String>>> checksByTopic =
             HashBasedTable.create();
+
+    private final Set<ColumnMapping> confirmedMappings = ConcurrentHashMap.newKeySet();
 
     MappingCheck(SourceOptions source, @Nullable SchemaRegistry registry) {
         this.source = source;
@@ -50,8 +54,7 @@ final class MappingCheck {
             check = registry != null
                             && source instanceof KafkaOptions kafka
                             && !source.format().mappings().isEmpty()
-                            && BindingReport.findMappingError(source.format(), getOrigin(part), List.of(schema))
-                                    .isPresent()
+                            && findError(part, List.of(schema)).isPresent()
                     ? checkLatestSchemas(kafka, registry, part, schema)
                     : PASSED;
             checksByTopic.put(topic, part, check);
@@ -59,12 +62,21 @@ final class MappingCheck {
         return check;
     }
 
-    private static ColumnMapping.Origin getOrigin(RecordPart part) {
-        return part == RecordPart.KEY ? ColumnMapping.Origin.KEY : ColumnMapping.Origin.VALUE;
+    /** Returns whether a schema of one of the checks so far has the field of {@code mapping}. */
+    boolean isConfirmed(ColumnMapping mapping) {
+        return confirmedMappings.contains(mapping);
+    }
+
+    private Optional<String> findError(RecordPart part, List<RegisteredSchema> schemas) {
+        ColumnMapping.Origin origin = part == RecordPart.KEY ? ColumnMapping.Origin.KEY : ColumnMapping.Origin.VALUE;
+        source.format().mappings().stream()
+                .filter(mapping -> mapping.origin() == origin && BindingReport.declaresField(mapping, schemas))
+                .forEach(confirmedMappings::add);
+        return BindingReport.findMappingError(source.format(), origin, schemas);
     }
 
     /** A subject that is missing, or that this process may not read, can have any field. */
-    private static CompletableFuture<Optional<String>> checkLatestSchemas(
+    private CompletableFuture<Optional<String>> checkLatestSchemas(
             KafkaOptions kafka, SchemaRegistry registry, RecordPart part, RegisteredSchema recordSchema) {
         List<CompletableFuture<RegisteredSchema>> schemas =
                 new ArrayList<>(List.of(CompletableFuture.completedFuture(recordSchema)));
@@ -72,8 +84,7 @@ final class MappingCheck {
         return CompletableFuture.allOf(schemas.toArray(CompletableFuture<?>[]::new))
                 .handle((unused, error) -> {
                     if (error == null) {
-                        return BindingReport.findMappingError(
-                                kafka.format(), getOrigin(part), Lists.transform(schemas, CompletableFuture::join));
+                        return findError(part, Lists.transform(schemas, CompletableFuture::join));
                     }
                     if (Futures.unwrapError(error) instanceof SchemaException failure
                             && failure.getReason() != SchemaException.Reason.UNAVAILABLE) {

@@ -23,7 +23,6 @@ import io.epochsink.writer.record.RowBuilder;
 import io.epochsink.writer.record.TimeCount;
 import io.epochsink.writer.record.UnmatchedKeys;
 import io.epochsink.writer.record.ValueConverter;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +54,10 @@ final class PayloadReader {
     private final RowBuilder row;
     private final ValueConverter converter;
     private final ByteReader input = new ByteReader();
-    private final BitSet decodedKeyIndexes = new BitSet();
+
+    /** For each item before the value, its column if it is a key that is decoded. */
+    private final @Nullable Field[] decodedKeyColumns;
+
     private final UnmatchedKeys unmatchedKeys = new UnmatchedKeys();
     private final Map<String, TopicReaders> readersByTopic = new HashMap<>();
     private String topic = "";
@@ -73,9 +75,10 @@ final class PayloadReader {
         this.row = row;
         converter = new ValueConverter(row, bindings.spec);
         List<ColumnMapping> metadata = bindings.format.options().listMetadataMappings();
+        decodedKeyColumns = new Field[metadata.size()];
         for (int index = 0; index < metadata.size(); index++) {
-            ColumnMapping mapping = metadata.get(index);
-            decodedKeyIndexes.set(index, PayloadEncoder.isDecodedKey(mapping, bindings.binder.getColumn(mapping).type));
+            Field column = bindings.binder.getColumn(metadata.get(index));
+            decodedKeyColumns[index] = PayloadEncoder.isDecodedKey(metadata.get(index), column.type) ? column : null;
         }
     }
 
@@ -153,7 +156,7 @@ final class PayloadReader {
             if (length == PayloadEncoder.SCHEMA_ID_MARKER) {
                 int idLength = input.readFixed32();
                 length = input.readFixed32();
-                if (!decodedKeyIndexes.get(index)) {
+                if (decodedKeyColumns[index] == null) {
                     input.skipBytes(idLength);
                     length -= idLength;
                 }
@@ -163,6 +166,8 @@ final class PayloadReader {
                 input.startRecord(bytes, itemStart, length);
                 current.metadata.get(index).readValue();
                 input.startRecord(bytes, itemStart + length, end - itemStart - length);
+            } else if (decodedKeyColumns[index] != null) {
+                row.markPresent(decodedKeyColumns[index]);
             }
         }
         valueStart = input.position;

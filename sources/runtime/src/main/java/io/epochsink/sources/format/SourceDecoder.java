@@ -1,6 +1,7 @@
 package io.epochsink.sources.format;
 
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.InvalidValueException;
@@ -134,5 +135,18 @@ final class SourceDecoder implements RecordDecoder {
             matched.set(index, row.hasHadValue(mappedColumns.get(index)));
         }
         return matched;
+    }
+
+    @Override
+    public BitSet getFoundMappings() {
+        List<ColumnMapping> mappings = format.options().mappings();
+        BitSet found = new BitSet();
+        for (int index = 0; index < mappings.size(); index++) {
+            found.set(
+                    index,
+                    row.hasBeenPresent(mappedColumns.get(index))
+                            || format.mappingCheck().isConfirmed(mappings.get(index)));
+        }
+        return found;
     }
 }

@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,6 +68,9 @@ final class FormatFixture {
     String topic;
     /** The options under which the source has logged those records. */
     KafkaOptions loggedSource;
+
+    /** The value of {@code Report.found_mappings} for the last epoch. */
+    BitSet foundMappings = new BitSet();
 
     private int epoch;
 
@@ -200,6 +204,7 @@ final class FormatFixture {
                     .orTimeout(2, TimeUnit.MINUTES)
                     .join();
         }
+        foundMappings = BitSet.valueOf(staged.foundMappings().toByteArray());
         Result result = new Result(new ArrayList<>(), new TreeMap<>(), new TreeMap<>());
         readFiles(staged.files(), schema, row -> result.rows.add(convertToCollections(row)));
         readFiles(staged.deadLetterFiles(), DeadLetterTable.SCHEMA, row -> {

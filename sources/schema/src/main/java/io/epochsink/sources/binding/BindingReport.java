@@ -74,14 +74,37 @@ public final class BindingReport {
     /** Returns the first mapping of a field of {@code origin} that neither {@code schemas} nor their histories have. */
     public static Optional<String> findMappingError(
             FormatOptions format, ColumnMapping.Origin origin, Collection<RegisteredSchema> schemas) {
+        List<SourceType> types = listTypes(schemas);
+        return format.mappings().stream()
+                .flatMap(mapping -> SourceSchemas.findMissingField(mapping, origin, types).stream())
+                .findFirst();
+    }
+
+    /** Returns whether a schema that this report has read declares the field of {@code mapping}. */
+    public boolean declaresField(ColumnMapping mapping) {
+        return switch (mapping.origin()) {
+            case VALUE -> declaresField(mapping, schemasByTopic.values());
+            case KEY -> declaresField(mapping, keySchemas);
+            default -> false;
+        };
+    }
+
+    /** Returns whether one of {@code schemas} or their histories declares the field of {@code mapping}, and does not just permit it. */
+    public static boolean declaresField(ColumnMapping mapping, Collection<RegisteredSchema> schemas) {
+        return !mapping.path().isEmpty()
+                && listTypes(schemas).stream()
+                        .anyMatch(type -> RouteMatcher.findField(
+                                        type, mapping.path(), mapping.column().contains("."))
+                                .isPresent());
+    }
+
+    private static List<SourceType> listTypes(Collection<RegisteredSchema> schemas) {
         List<SourceType> types = new ArrayList<>();
         for (RegisteredSchema schema : schemas) {
             types.addAll(schema.schema().listRecordTypes());
             schema.history().versions().forEach(types::addAll);
         }
-        return format.mappings().stream()
-                .flatMap(mapping -> SourceSchemas.findMissingField(mapping, origin, types).stream())
-                .findFirst();
+        return types;
     }
 
     /** Returns the first column that the job names, and that {@code layout} lacks. */

@@ -280,6 +280,7 @@ public record SimulatedStager(
                             .flatMap(row -> row.findExtraKey().stream())
                             .collect(Collectors.toCollection(TreeSet::new))),
                     ByteString.EMPTY,
+                    ByteString.EMPTY,
                     RowTimes.EMPTY);
             if (rowsByLocation.isEmpty()) {
                 result.complete(staged);

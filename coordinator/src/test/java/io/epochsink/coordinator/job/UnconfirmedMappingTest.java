@@ -1,0 +1,94 @@
+package io.epochsink.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.epochsink.protocol.v1.Report;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A job saves no row until a writer has found the path of each mapping that its submission could not confirm. */
+class UnconfirmedMappingTest {
+    private static final ByteString FIRST_MAPPING = ByteString.copyFrom(new byte[] {1});
+
+    private final TestJob job = new TestJob();
+
+    @BeforeEach
+    void addMapping() {
+        job.setStateVersion(6);
+        job.changeJob(state -> state.getSpecBuilder()
+                .addUnconfirmedMappings("amount")
+                .getSourceBuilder()
+                .setType("kafka")
+                .setOptionsJson("{\"topics\": [\"t\"], \"mapping\": {\"amount\": \"value.cnets\"}}"));
+    }
+
+    @Test
+    void jobFailsBeforeItsFirstRowsIfNoWriterFindsThePath() {
+        sendReports(ByteString.EMPTY, ByteString.EMPTY);
+
+        assertThat(job.getJob().getPreparedList()).isEmpty();
+        assertThat(job.getJob().getFailure()).contains("source.mapping.amount", "value.cnets", "job resume");
+    }
+
+    @Test
+    void pathThatOneWriterFindsIsStored() {
+        sendReports(ByteString.EMPTY, FIRST_MAPPING);
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+        assertThat(job.getJob().getFoundMappingsMap()).isEqualTo(Map.of("amount", "value.cnets"));
+    }
+
+    @Test
+    void pathThatAnEarlierTermFoundIsNotCheckedAgain() {
+        job.changeJob(state -> state.putFoundMappings("amount", "value.cnets"));
+        sendReports(ByteString.EMPTY, ByteString.EMPTY);
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+    }
+
+    @Test
+    void pathOfAnUpdatedMappingIsCheckedAgain() {
+        job.changeJob(state -> state.putFoundMappings("amount", "value.cents"));
+        sendReports(ByteString.EMPTY, ByteString.EMPTY);
+
+        assertThat(job.getJob().getFailure()).contains("value.cnets");
+    }
+
+    @Test
+    void confirmedMappingIsNotChecked() {
+        job.changeJob(state -> state.getSpecBuilder().clearUnconfirmedMappings());
+        sendReports(ByteString.EMPTY, ByteString.EMPTY);
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+    }
+
+    @Test
+    void epochWithoutRowsDecidesNothing() {
+        for (TestJob.WriterProcess writer : List.of(job.first, job.second)) {
+            Report.Builder report = writer.createReport().clearFiles();
+            report.getRangesBuilderList().forEach(range -> range.setRecordCount(0));
+            writer.sendReport(report);
+        }
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+        assertThat(job.getJob().getFoundMappingsMap()).isEmpty();
+    }
+
+    @Test
+    void writerOfAnEarlierReleaseStopsNoJob() {
+        job.first.sendReport(job.first.createReport().setMatchedMappings(ByteString.EMPTY));
+        job.second.sendReport(job.second.createReport().setMatchedMappings(ByteString.EMPTY));
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+    }
+
+    private void sendReports(ByteString foundByFirst, ByteString foundBySecond) {
+        job.first.sendReport(
+                job.first.createReport().setMatchedMappings(ByteString.EMPTY).setFoundMappings(foundByFirst));
+        job.second.sendReport(
+                job.second.createReport().setMatchedMappings(ByteString.EMPTY).setFoundMappings(foundBySecond));
+    }
+}

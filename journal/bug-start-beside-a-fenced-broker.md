@@ -7,6 +7,9 @@
 | With `start_from` a group or a timestamp, the job started at 50 instead of 100, so a cutover doubled 50 rows. | Only [end samples](bug-deposed-kafka-leader.md) were confirmed by all brokers. Start offsets came from whichever broker the admin client asked. | Before a topic's first slices, the source asks every broker for its metadata. The admin client and the search client then start from the brokers that all answers list. Current metadata omits a fenced broker, so they never learn of it. |
 | After a restart of its writer, the job stopped as "truncated". | The deposed leader lacks the leader epoch of the saved offset, as a restored one does. `Metadata.updateLastSeenEpochIfNewer` was meant to exclude it, but does nothing in a client that has no metadata yet. | A leader with a lower epoch than the saved offset's proves a truncation only after three views of all brokers have confirmed it. Until then the slice retries. |
 
+**A wrong first fix.** The retry made the client remember the higher epoch, for which it then had no leader, and it ignored all views that were not newer still. The job read nothing.
+A view of the same epoch now supplies the missing leader.
+
 **Not chosen.** Confirming each answer's leader epoch does not cover a group's coordinator, and would keep a job from starting while one follower is unreachable. An admin client for each
 start would create a thousand of them when a thousand jobs start.
 

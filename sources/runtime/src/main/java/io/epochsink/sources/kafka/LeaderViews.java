@@ -38,7 +38,11 @@ final class LeaderViews {
                 return;
             }
             regressionCounts.remove(slice);
-            if (view.getLeaderEpoch() > metadata.currentLeader(partition).epoch.orElse(-1)
+            // A client that has seen the epoch of the view only in a saved offset has no leader for it.
+            Metadata.LeaderAndEpoch current = metadata.currentLeader(partition);
+            int currentEpoch = current.epoch.orElse(-1);
+            if ((view.getLeaderEpoch() > currentEpoch
+                            || (view.getLeaderEpoch() == currentEpoch && current.leader.isEmpty()))
                     && topicId.equals(String.valueOf(metadata.topicIds().get(partition.topic())))) {
                 // The newer metadata does not list a fenced broker, so the client also stops asking that one.
                 metadata.updateWithCurrentRequestVersion(

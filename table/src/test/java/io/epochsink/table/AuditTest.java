@@ -37,6 +37,17 @@ import picocli.CommandLine;
 
 class AuditTest extends SimulatedTableTest {
     @Test
+    void commandRepeatsAReadThatIsThrottledBeyondTheAttemptsOfOneCall() {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        fixture.simulator.addFault(
+                Fault.error(Target.GET, 503).forSubstring("/000000000002-").withMaxCount(4));
+        StringWriter output = new StringWriter();
+
+        assertThat(runCommand(output)).as("%s", output).isZero();
+    }
+
+    @Test
     void commandReportsAgreementAndDiscrepancyWithExitCodes() {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);

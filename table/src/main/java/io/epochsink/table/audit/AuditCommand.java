@@ -2,6 +2,7 @@ package io.epochsink.table.audit;
 
 import io.epochsink.storage.CatalogOptions;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.ThrottledReads;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.catalog.CatalogClient;
 import io.epochsink.table.definition.TableDefinition;
@@ -69,7 +70,7 @@ public final class AuditCommand implements Callable<Integer> {
         Map<String, String> properties = catalogOptions.loadProperties();
         PrintWriter output = spec.commandLine().getOut();
         try (CatalogClient catalog = new CatalogClient(properties);
-                ObjectStorage storage = ObjectStorage.create(properties)) {
+                ObjectStorage storage = new ThrottledReads(ObjectStorage.create(properties))) {
             TableAuditor auditor = new TableAuditor(catalog, storage, output::println);
             auditor.setProgressListener(spec.commandLine().getErr()::println);
             Optional<String> discrepancy = auditor.auditTable(table, options);

@@ -33,3 +33,11 @@ Pinning the scenario to two cores would cover that, but its processes could then
 ## The checker of P10
 
 It always allowed 10 s, where P10 allows the epoch interval plus 5 s if that is longer. `ReadingCheckTest` has both sides of each limit.
+A run of 6 jobs with epochs of 10 s, whose records waited up to 11.4 s, had no violation. The run with 1,357 violations was not repeated at its size.
+
+## Duration
+
+| Change | Before | After |
+|---|---|---|
+| Earlier releases build without Error Prone | 187 s of CPU for this release, with it | 66 s of CPU for 0.4.0 and 0.5.0 together |
+| The search for a mutation's seed starts with one run, not one for each core, and the mutations are four tasks | 928 s and 2,700 s of CPU, on 32 cores in CI | 383 s for the longest task, with all four on 4 cores |

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Later releases must read the checked-in log entry and snapshot of each format version. */
 class StoredFormatFixturesTest {
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void logEntryIsRead(int version) throws IOException {
         LogBatch batch = LogBatch.parseFrom(readFixture("log-entry-v" + version + ".bin"));
 
@@ -33,7 +33,7 @@ class StoredFormatFixturesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void snapshotIsRead(int version) throws IOException {
         assertThat(StoredFormats.decodeSnapshot(readFixture("snapshot-v" + version + ".bin")))
                 .isEqualTo(readExpectedState(version));
@@ -41,7 +41,7 @@ class StoredFormatFixturesTest {
 
     /** Nodes of different releases would diverge if the effect of a record changed within its version. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4, 5})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void recordsKeepTheirEffect(int version) throws IOException {
         ClusterState state = FormatVersions.EMPTY_LOG_STATE;
         for (LogRecord record : LogBatch.parseFrom(readFixture("log-entry-v" + version + ".bin"))

@@ -8,7 +8,8 @@
 | After a restart of its writer, the job stopped as "truncated". | The deposed leader lacks the leader epoch of the saved offset, as a restored one does. `Metadata.updateLastSeenEpochIfNewer` was meant to exclude it, but does nothing in a client that has no metadata yet. | A leader with a lower epoch than the saved offset's proves a truncation only after three views of all brokers have confirmed it. Until then the slice retries. |
 
 **A wrong first fix.** The retry made the client remember the higher epoch, for which it then had no leader, and it ignored all views that were not newer still. The job read nothing.
-A view of the same epoch now supplies the missing leader.
+A view of the same epoch now supplies the missing leader. That fix also kept an admin client that had started from the same brokers, although it could have
+learned of another since; a second tester showed that with a broker that failed twice. Now only a client under 3 s old is kept (`KafkaAdminTest`, written with the fix).
 
 **Not chosen.** Confirming each answer's leader epoch does not cover a group's coordinator, and would keep a job from starting while one follower is unreachable. An admin client for each
 start would create a thousand of them when a thousand jobs start.

@@ -46,11 +46,13 @@ import org.jspecify.annotations.Nullable;
 final class KafkaAdmin {
     private static final int TIMEOUT_MS = 5_000;
     private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration MAX_REUSE_AGE = Duration.ofSeconds(3);
 
     private final Map<String, Object> config;
     private @Nullable Admin client;
     private boolean isClosed;
     private List<String> replacedServers = List.of();
+    private long reuseDeadlineNanos = System.nanoTime();
     private long nextReplacementNanos = System.nanoTime();
 
     KafkaAdmin(Map<String, Object> config) {
@@ -77,13 +79,19 @@ final class KafkaAdmin {
         }
     }
 
-    /** Like {@link #replaceBootstrapServers}, but at once, and only if the present client started with other brokers. */
-    synchronized void setBootstrapServers(Collection<Node> brokers) {
+    /**
+     * Continues with a client that knows only {@code brokers}. The present one may have learned of another since it started, so it
+     * stays only if it is too new for that broker to have joined and been fenced. Returns whether it was replaced.
+     */
+    synchronized boolean setBootstrapServers(Collection<Node> brokers, long nowNanos) {
         List<String> servers = formatAddresses(brokers);
-        if (!servers.equals(replacedServers)) {
-            replacedServers = servers;
-            retireClient();
+        if (servers.equals(replacedServers) && nowNanos - reuseDeadlineNanos < 0) {
+            return false;
         }
+        reuseDeadlineNanos = nowNanos + MAX_REUSE_AGE.toNanos();
+        replacedServers = servers;
+        retireClient();
+        return true;
     }
 
     synchronized Optional<List<String>> findReplacedServers() {

@@ -76,7 +76,7 @@ final class KafkaCluster implements AutoCloseable {
         if (brokers.isEmpty()) {
             throw new TimeoutException("no broker that answers is listed by all the others");
         }
-        admin.setBootstrapServers(brokers);
+        var unused = admin.setBootstrapServers(brokers, System.nanoTime());
     }
 
     /** Returns a client for a short read. The caller closes it. */

@@ -12,6 +12,9 @@ A mapping into the struct of one branch of a union applies only to that branch, 
 
 Refusing such a path at submission was rejected as the only check. Which field fills a struct depends on letter case, former names, aliases and later changes of the table, so the decoder needs the check anyway. `job validate` prints it for a schema.
 
+**Regressions of that fix,** found by a model tester. A union's list or map branch became a dead letter beside a record branch with a valid mapping, and so did, found while fixing it, a record branch beside a list with one.
+A mapping into a column `COLUMN_as_RECORD` made dead letters instead of filling it. Each branch now gets only the mappings that can concern its column. Five cases of `BranchColumnTest` failed before that.
+
 **Tests.** All 24 cases of `NestedMappingTest` failed before the fix.
 
 **Cost.** A job whose mapping could never take effect now writes dead letters, which a replay saves once the mapping is corrected.

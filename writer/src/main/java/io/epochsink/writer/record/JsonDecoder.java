@@ -225,7 +225,7 @@ public final class JsonDecoder implements RecordDecoder {
         }
         boolean hasScalar = reader.skipValue(token);
         InvalidValueException mappingFailure =
-                token == Token.ARRAY && hasScalar ? target.findItemMappingFailure() : null;
+                token == Token.ARRAY && hasScalar ? target.findItemMappingFailure(route -> true) : null;
         if (mappingFailure != null) {
             throw mappingFailure;
         }

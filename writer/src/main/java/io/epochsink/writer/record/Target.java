@@ -206,10 +206,10 @@ public record Target(
         return removed;
     }
 
-    /** Returns the failure for a list or map that has no column here, if the mapping of a nested column leads into its items. */
-    public @Nullable InvalidValueException findItemMappingFailure() {
+    /** Returns the failure for a list or map that has no column here, if a route of a nested column {@code leadsIntoItems}. */
+    public @Nullable InvalidValueException findItemMappingFailure(Predicate<Route> leadsIntoItems) {
         for (Route route : routes) {
-            if (!route.parent.isRoot()) {
+            if (!route.parent.isRoot() && leadsIntoItems.test(route)) {
                 return route.createUnreachableFailure();
             }
         }

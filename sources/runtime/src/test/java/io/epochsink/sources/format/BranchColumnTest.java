@@ -8,6 +8,7 @@ import java.util.Map;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A branch of a union keeps its column {@code COLUMN_as_TYPE}, and shares it with no field or other branch. */
@@ -16,6 +17,8 @@ class BranchColumnTest extends RegistryTest {
     private static final String UNION_FIELD = "{'name': 'zip', 'type': ['long', 'string']}";
     private static final String RENAMED_FIELD = "{'name': 'postcode', 'aliases': ['zip'], 'type': ['long', 'string']}";
     private static final String FIELD_WITH_BRANCH_NAME = "{'name': 'zip_as_string', 'type': 'string'}";
+    private static final String ADDRESS_TYPE =
+            "{'type': 'record', 'name': 'Address', 'fields': [{'name': 'city', 'type': 'string'}]}";
     private static final String RECORD_FIELD = """
             {'name': 'zip', 'type': ['long', {'type': 'record', %s, 'fields': [{'name': 'area', 'type': 'int'}]}]}""";
 
@@ -132,6 +135,34 @@ class BranchColumnTest extends RegistryTest {
                 .containsExactly(
                         Map.of("site", Map.of("as_Shop", Map.of("town", "Bern"))),
                         Map.of("site", Map.of("as_Depot", Map.of("city", "Graz"))));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            struct<town: string>       | x.town         | 'string'  | {'array': ['a']}              | {x={as_array=[a]}}
+            struct<town: string>       | x.town         | 'Address' | {'array': [{'city': 'Graz'}]} | {x={as_array=[{city=Graz}]}}
+            list<struct<town: string>> | x.element.town | 'Address' | {'Address': {'city': 'Graz'}} | {x_as_Address={city=Graz}}
+            """)
+    void nestedMappingOfOneBranchLeavesTheOtherItsOwnColumn(
+            String type, String column, String itemType, String value, String expectedRow) throws IOException {
+        Producer producer = registerAvro(
+                "{'name': 'x', 'type': [%s, {'type': 'array', 'items': %s}]}".formatted(ADDRESS_TYPE, itemType));
+        FormatFixture job = createJob("avro", Map.of(column, "value.x.city"), "x " + type);
+
+        assertThat(job.listRows(producer.encodeRecord("{'x': " + value + "}"))).hasToString("[" + expectedRow + "]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"value.x.as_Address.city", "value.x.city"})
+    void mappingFillsAColumnInTheStructOfABranch(String path) throws IOException {
+        Producer producer = registerAvro("{'name': 'x', 'type': ['string', %s]}".formatted(ADDRESS_TYPE));
+        FormatFixture job =
+                createJob("avro", Map.of("x_as_Address.town", path), "x string", "x_as_Address struct<town: string>");
+
+        assertThat(job.listRows(
+                        producer.encodeRecord("{'x': {'string': 'a'}}"),
+                        producer.encodeRecord("{'x': {'Address': {'city': 'Bern'}}}")))
+                .containsExactly(Map.of("x", "a"), Map.of("x_as_Address", Map.of("town", "Bern")));
     }
 
     private FormatFixture createNumberJob() throws IOException {

@@ -1,7 +1,9 @@
 package io.epochsink.sources.binding;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.epochsink.sources.schema.JsonTypes;
@@ -79,7 +81,7 @@ final class TypeBinder {
 
     Binding bindValue(SourceType type, Target target) {
         List<Binding> bindings = new ArrayList<>();
-        for (Target part : target.splitByColumn()) {
+        for (Target part : splitByColumn(type, target)) {
             try {
                 bindings.add(
                         type instanceof Union union
@@ -93,6 +95,42 @@ final class TypeBinder {
         return bindings.size() == 1 ? bindings.get(0) : new Binding.Copies(bindings);
     }
 
+    /** Like {@link Target#splitByColumn}, but a route into a column {@code COLUMN_as_TYPE} stays with the target of {@code COLUMN}. */
+    private List<Target> splitByColumn(SourceType type, Target target) {
+        List<Target> parts = target.splitByColumn();
+        if (!(type instanceof Union union) || target.routes().isEmpty()) {
+            return parts;
+        }
+        ListMultimap<Field, Route> routesByColumn = ArrayListMultimap.create();
+        List<Route> otherRoutes = new ArrayList<>(target.routes());
+        for (Target part : parts) {
+            Field column = part.column();
+            if (column == null || column.kind == FieldKind.STRUCT) {
+                continue;
+            }
+            try {
+                Collection<Field> siblingColumns = matchSiblings(topic.getKnownFields(union.members()), part, column)
+                        .values();
+                otherRoutes.stream()
+                        .filter(route -> !route.names().isEmpty()
+                                && siblingColumns.stream().anyMatch(sibling -> sibling.hasDescendant(route.column())))
+                        .forEach(route -> routesByColumn.put(column, route));
+                otherRoutes.removeAll(routesByColumn.get(column));
+            } catch (InvalidValueException ambiguity) {
+                // bindUnion throws it again.
+            }
+        }
+        return target.withRoutes(otherRoutes).splitByColumn().stream()
+                .map(part -> part.withRoutes(
+                        Stream.concat(part.routes().stream(), routesByColumn.get(part.column()).stream())
+                                .toList()))
+                .toList();
+    }
+
+    private static boolean hasField(SourceType type, Route route, boolean entersItems) {
+        return RouteMatcher.findField(type, route.names(), entersItems).isPresent();
+    }
+
     private Binding bindOneColumn(SourceType type, Target target) throws InvalidValueException {
         Field column = target.column();
         if (type instanceof Struct struct
@@ -101,8 +139,9 @@ final class TypeBinder {
         }
         if (column == null) {
             hasInexactName = true;
-            InvalidValueException mappingFailure =
-                    type.findItemType().isPresent() ? target.findItemMappingFailure() : null;
+            InvalidValueException mappingFailure = type.findItemType().isPresent()
+                    ? target.findItemMappingFailure(route -> hasField(type, route, /* entersItems= */ true))
+                    : null;
             if (mappingFailure != null) {
                 return new Binding.NoColumn(target.path(), mappingFailure);
             }
@@ -353,9 +392,11 @@ final class TypeBinder {
         if (column != null) {
             owners.secondary().forEach(member -> secondaryOwnersByStructId.put(column.id, member.type()));
         }
+        Map<String, Field> branchColumns = new HashMap<>(memberColumns);
+        siblingsByMember.forEach((member, sibling) -> branchColumns.put(member.name(), sibling));
         List<Binding> branches = new ArrayList<>();
         for (Member member : union.members().getFields()) {
-            Target branch = target.withRoutes(listRoutesOfBranch(union, member, target, memberColumns));
+            Target branch = target.withRoutes(listRoutesOfBranch(union, member, target, branchColumns));
             Field memberColumn = memberColumns.get(member.name());
             Field sibling = siblingsByMember.get(member);
             if (!member.aliases().isEmpty()) {
@@ -424,11 +465,16 @@ final class TypeBinder {
         return columns;
     }
 
-    /** A mapping names one member, or fills the column of one, or else applies to all. */
+    /** A mapping names one member, or fills the column of one, or else applies to all. It enters no list or map beside a record that has its field. */
     private static List<Route> listRoutesOfBranch(
-            Union union, Member member, Target target, Map<String, Field> memberColumns) {
+            Union union, Member member, Target target, Map<String, Field> branchColumns) {
         return target.routes().stream()
-                .filter(route -> memberColumns.entrySet().stream()
+                .filter(route ->
+                        (route.column().isInListOrMap() && !route.parent().equals(target.column()))
+                                || member.type().findItemType().isEmpty()
+                                || route.startsWith(member.name())
+                                || !hasField(union, route, /* entersItems= */ false))
+                .filter(route -> branchColumns.entrySet().stream()
                         .allMatch(other -> other.getKey().equals(member.name())
                                 || !other.getValue().hasDescendant(route.column())))
                 .filter(route -> route.startsWith(member.name())
@@ -474,7 +520,12 @@ final class TypeBinder {
             topic.columns.createBranchEntry(sibling, column, member.name()).ifPresent(identities::add);
         }
         String name = column.name + "_" + member.name();
-        return bindMember(new Member(name, member.type()), target.withColumn(target.parent(), name, sibling));
+        List<Route> routes = target.routes().stream()
+                .filter(route -> sibling != null && sibling.hasDescendant(route.column()))
+                .toList();
+        return bindMember(
+                new Member(name, member.type()),
+                target.withColumn(target.parent(), name, sibling).withRoutes(routes));
     }
 
     private static Binding refuseSharedSibling(Member member, Target target, Field sibling) {

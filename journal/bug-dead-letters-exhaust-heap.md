@@ -9,6 +9,7 @@
 | 120 tables that published after an outage ended every node. | Each table copied its rows with buffers of its own. | `DeadLetterBudget` belongs to the process. |
 | Another client's commits to the dead-letter table started a build each, which nothing cancelled, and nothing was published. Refused commits uploaded 270 GB a day. | Copies were valid on one base only. | A table has one build at a time, and the end of a term cancels it. Copies have a lease, and the next request reuses them. |
 | 150 running jobs exited beside six deleted ones of 15,000 files. | Each running job read and held the deleted jobs' slices. | They share one instance and one read. |
+| By reading: each table cached 100,000 ledger entries, and each request walked its jobs' whole backlog, so 60 jobs might never catch up after an outage of 28 minutes. | The links between epochs point backwards, and a request needs the oldest. | The cache belongs to the process. The ledger's skip references lead to the start of the backlog, and only that is walked. |
 
 `BlockingCalls` now also interrupts a call that has timed out, and fails a call that throws an `Error`. Loads and the migration of job records are exempt from the interruption:
 they keep no progress, so one that needs over two minutes would never end.

@@ -2,6 +2,14 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.table.v1.EntryReference;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.DataFile;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
@@ -94,6 +102,39 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
     }
 
     @Test
+    void longBacklogIsReadAndPublishedInParts() {
+        saveEpochsWithDeadLetters(269);
+
+        assertThat(publisher
+                        .store()
+                        .readBacklog(planPublication().jobs().get(0))
+                        .join()
+                        .epochs())
+                .extracting(EntryReference::getEpoch)
+                .containsExactlyElementsOf(LongStream.rangeClosed(1, 128).boxed().toList());
+        publishParts(3);
+        assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(listExpectedEpochs(270));
+    }
+
+    /** The second request after the rollback reads a start of the backlog that ends before the last rolled-back epoch. */
+    @Test
+    void rolledBackRowsAfterTheStartOfABacklogAreComparedWithTheHead() {
+        publishParts(1);
+        Table table = fixture.loadDeadLetterTable();
+        long targetId = table.currentSnapshot().snapshotId();
+        saveEpochsWithDeadLetters(329);
+        publishParts(4);
+        table.refresh();
+        Iterable<DataFile> lastFiles = table.currentSnapshot().addedDataFiles(table.io());
+        table.manageSnapshots().rollbackTo(targetId).commit();
+        table.newFastAppend().appendFile(Iterables.getOnlyElement(lastFiles)).commit();
+
+        publishParts(4);
+
+        assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(listExpectedEpochs(330));
+    }
+
+    @Test
     void endOfTheTermCancelsTheBuild() throws Exception {
         try (var upload = fixture.simulator.addFault(Fault.hold(Target.PUT).forSubstring("/copies-"))) {
             CompletableFuture<BuildResult> build =
@@ -141,6 +182,28 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
                     client.startRequest((LoadedTable) client.loadTable()),
                     List.of(new RequestFormat.DeadLetterSelection(unpublished, backlog, backlog.epochs(), 0)));
         }
+    }
+
+    private void saveEpochsWithDeadLetters(int count) {
+        Lists.partition(
+                        Stream.generate(() -> job.prepareEpoch(job.stageEpoch(0, 1)))
+                                .limit(count)
+                                .toList(),
+                        50)
+                .forEach(epochs -> committer.commitBatch(job.toBatch(epochs.toArray(PreparedEpoch[]::new))));
+    }
+
+    private void publishParts(int count) {
+        for (int index = 0; index < count; index++) {
+            publisher.commitBatch(planPublication());
+        }
+    }
+
+    private static List<Long> listExpectedEpochs(long lastEpoch) {
+        return LongStream.rangeClosed(1, lastEpoch)
+                .boxed()
+                .flatMap(epoch -> Stream.of(epoch, epoch))
+                .toList();
     }
 
     private void saveDeadLetters() {

@@ -17,8 +17,17 @@ import java.util.stream.Stream;
  * @param epochs oldest first. After an undone rollback the table has those up to {@code commonEpoch}, and only its watermark lacks them.
  * @param commonEpoch that last epoch; 0 if there is none
  * @param hasSupersededEpochs whether the dead-letter table has later epochs, which the main table lacks
+ * @param hasLaterEpochs whether {@code epochs} is only the start of the backlog. It then passes the published and the retained epoch.
  */
-public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs) {
+public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs, boolean hasLaterEpochs) {
+    public DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs) {
+        this(epochs, commonEpoch, hasSupersededEpochs, false);
+    }
+
+    public DeadLetterBacklog withLaterEpochs() {
+        return new DeadLetterBacklog(epochs, commonEpoch, hasSupersededEpochs, true);
+    }
+
     /**
      * Walks the chains.
      *

@@ -239,6 +239,9 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
                 .filter(epoch -> job.isRolledBack(epoch) || epoch <= storedEpoch)
                 .max()
                 .orElse(0);
+        if (backlog.hasLaterEpochs() && storedEpoch > backlog.commonEpoch()) {
+            lastRolledBackEpoch = Math.max(lastRolledBackEpoch, storedEpoch);
+        }
         if (lastRolledBackEpoch != storedEpoch) {
             chain.setProperty(property, Long.toString(lastRolledBackEpoch));
         }

@@ -64,13 +64,13 @@ public final class DeadLetterAppender {
 
     public DeadLetterAppender(ObjectStorage storage, DeadLetterBudget budget, Executor executor) {
         this.storage = storage;
-        ledger = new DeadLetterLedger(storage);
+        ledger = new DeadLetterLedger(storage, budget);
         copier = new DeadLetterCopier(storage, ledger, budget, executor);
     }
 
     /** Blocks on storage. */
     public DeadLetterBacklog readBacklog(JobDeadLetters job) {
-        return ledger.readBacklog(job);
+        return ledger.readBacklogStart(job);
     }
 
     /** Publishes the first epochs of at least one of {@code selections}. Blocks on storage, and for the budget. */

@@ -1,5 +1,8 @@
 package io.epochsink.table.deadletter;
 
+import java.time.Duration;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -23,10 +26,13 @@ public final class DeadLetterBudget {
     /** Of a replayed offset, while its set is merged. */
     private static final long OFFSET_BYTES = 12;
 
+    private static final long EPOCH_BYTES = 1_200;
+
     private final Semaphore smallCopies;
     private final Semaphore largeCopies;
     private final Semaphore scans = new Semaphore(SCAN_COUNT, /* fair= */ true);
     private final long maxOffsetCount;
+    private final Cache<DeadLetterLedger.CacheKey, DeadLetterLedger.Epoch> epochCache;
 
     /** The memory of one copy, which starts with none. Not thread-safe. */
     final class Reservation implements AutoCloseable {
@@ -61,11 +67,19 @@ public final class DeadLetterBudget {
         }
     }
 
-    /** Large copies get a quarter of {@code heapBytes}, small ones an eighth, and the offsets of scans another. */
+    /** Large copies get a quarter of {@code heapBytes}, small ones and the offsets of scans an eighth each, and ledger entries a sixteenth. */
     public DeadLetterBudget(long heapBytes) {
         largeCopies = createPermits(heapBytes / 4 / LARGE_COPY_BYTES);
         smallCopies = createPermits(heapBytes / 8 / SMALL_COPY_BYTES);
         maxOffsetCount = Math.max(1, heapBytes / 8 / SCAN_COUNT / OFFSET_BYTES);
+        epochCache = CacheBuilder.newBuilder()
+                .maximumSize(heapBytes / 16 / EPOCH_BYTES)
+                .expireAfterAccess(Duration.ofMinutes(10))
+                .build();
+    }
+
+    Cache<DeadLetterLedger.CacheKey, DeadLetterLedger.Epoch> getEpochCache() {
+        return epochCache;
     }
 
     Reservation createReservation() {

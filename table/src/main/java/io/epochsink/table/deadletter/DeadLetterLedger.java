@@ -1,5 +1,8 @@
 package io.epochsink.table.deadletter;
 
+import java.util.List;
+import java.util.Comparator;
+import io.epochsink.table.metadata.DamagedFileException;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.epochsink.storage.ObjectStorage;
@@ -16,14 +19,14 @@ import java.util.Optional;
 
 /** Follows the ledger's links between the epochs that have dead letters. Methods are thread-safe and block. */
 public final class DeadLetterLedger {
-    /** Keeps a long backlog from being read again for each request. */
-    private static final int CACHE_SIZE = 100_000;
+    /** A start of a backlog spans more epochs than this, so that it fills a request. */
+    private static final int MIN_START_EPOCH_COUNT = 100;
+
+    /** Each ledger has entries of its own, so a new term notices that an entry was trimmed. */
+    record CacheKey(DeadLetterLedger ledger, EntryReference reference) {}
 
     private final ObjectStorage storage;
-    private final Cache<EntryReference, Epoch> epochs = CacheBuilder.newBuilder()
-            .maximumSize(CACHE_SIZE)
-            .expireAfterAccess(Duration.ofMinutes(10))
-            .build();
+    private final Cache<CacheKey, Epoch> epochs;
 
     /** An epoch's dead letters. {@code totalCount} includes those of all earlier epochs, of which {@code previous} is the last with any. */
     public record Epoch(
@@ -31,9 +34,15 @@ public final class DeadLetterLedger {
             EpochManifest manifest,
             long closedAtUnixMillis,
             long totalCount,
-            EntryReference previous) {
+            EntryReference previous,
+            List<EntryReference> skipReferences) {
         long getNumber() {
             return reference.getEpoch();
+        }
+
+        /** Returns the last epoch with dead letters, up to this one. */
+        EntryReference getLastDeadLetters() {
+            return countDeadLetters() > 0 ? reference : previous;
         }
 
         public long countDeadLetters() {
@@ -42,13 +51,36 @@ public final class DeadLetterLedger {
     }
 
     public DeadLetterLedger(ObjectStorage storage) {
+        this(storage, new DeadLetterBudget(Runtime.getRuntime().maxMemory()));
+    }
+
+    DeadLetterLedger(ObjectStorage storage, DeadLetterBudget budget) {
         this.storage = storage;
+        epochs = budget.getEpochCache();
     }
 
     public DeadLetterBacklog readBacklog(CommitIntent.JobDeadLetters job) {
+        return readBacklog(job, job.isEarlierJob() ? job.published() : readHead(job).getLastDeadLetters());
+    }
+
+    /** As {@link #readBacklog}, but of a long backlog it reads only the start, so its work does not grow with an outage. */
+    DeadLetterBacklog readBacklogStart(CommitIntent.JobDeadLetters job) {
+        if (job.isEarlierJob()) {
+            return readBacklog(job);
+        }
+        Epoch head = readHead(job);
+        EntryReference last = skipBack(
+                        job.committed(),
+                        head,
+                        Math.max(job.published().getEpoch(), job.retainedEpoch()) + MIN_START_EPOCH_COUNT)
+                .getLastDeadLetters();
+        DeadLetterBacklog backlog = readBacklog(job, last);
+        return last.equals(head.getLastDeadLetters()) ? backlog : backlog.withLaterEpochs();
+    }
+
+    private DeadLetterBacklog readBacklog(CommitIntent.JobDeadLetters job, EntryReference lastCommitted) {
         Watermark committed = job.committed();
-        return DeadLetterBacklog.findBacklog(
-                job, job.isEarlierJob() ? job.published() : findLastDeadLetters(committed), reference -> {
+        return DeadLetterBacklog.findBacklog(job, lastCommitted, reference -> {
                     try {
                         return Optional.of(readEpoch(committed, reference).previous());
                     } catch (InvalidJobException missing) {
@@ -66,7 +98,8 @@ public final class DeadLetterLedger {
 
     /** Reads an epoch of the ledger that holds {@code committed}. */
     public Epoch readEpoch(Watermark committed, EntryReference reference) {
-        Epoch epoch = epochs.getIfPresent(reference);
+        CacheKey key = new CacheKey(this, reference);
+        Epoch epoch = epochs.getIfPresent(key);
         if (epoch == null) {
             LedgerEntry entry =
                     Ledger.openAt(storage, committed.ledgerLocation()).readEntry(reference);
@@ -75,14 +108,48 @@ public final class DeadLetterLedger {
                     entry.getDeadLetters(),
                     entry.getClosedAtUnixMs(),
                     entry.getTotalDeadLetterCount(),
-                    entry.getPreviousState().getLastDeadLetters());
-            epochs.put(reference, epoch);
+                    entry.getPreviousState().getLastDeadLetters(),
+ entry.getPreviousState().getSkipReferencesList());
+            epochs.put(key, epoch);
         }
         return epoch;
     }
 
-    private EntryReference findLastDeadLetters(Watermark committed) {
-        Epoch head = readEpoch(committed, Ledger.createReference(committed.epoch(), committed.digest()));
-        return head.countDeadLetters() > 0 ? head.reference() : head.previous();
+    private Epoch readHead(CommitIntent.JobDeadLetters job) {
+        Watermark committed = job.committed();
+        return readEpoch(committed, Ledger.createReference(committed.epoch(), committed.digest()));
+    }
+
+    /** Returns the oldest epoch, among {@code head} and its skip references, that has or follows dead letters after {@code afterEpoch}. */
+    private Epoch skipBack(Watermark committed, Epoch head, long afterEpoch) {
+        Epoch current = head;
+        long excludedEpoch = afterEpoch;
+        while (current.getLastDeadLetters().getEpoch() > afterEpoch) {
+            long minEpoch = excludedEpoch + 1;
+            Optional<EntryReference> skip = current.skipReferences().stream()
+                    .filter(reference -> reference.getEpoch() >= minEpoch)
+                    .min(Comparator.comparingLong(EntryReference::getEpoch));
+            if (skip.isEmpty()) {
+                break;
+            }
+            Optional<Epoch> next = findEpoch(committed, skip.get())
+                    .filter(epoch -> epoch.getLastDeadLetters().getEpoch() > afterEpoch
+                            && findEpoch(committed, epoch.getLastDeadLetters()).isPresent());
+            if (next.isPresent()) {
+                current = next.get();
+            } else {
+                excludedEpoch = skip.get().getEpoch();
+            }
+        }
+        return current;
+    }
+
+    /** Returns nothing for a trimmed or damaged entry. The walk of the backlog reports it, if it needs that entry. */
+    private Optional<Epoch> findEpoch(Watermark committed, EntryReference reference) {
+        try {
+            return Optional.of(readEpoch(committed, reference));
+        } catch (InvalidJobException | DamagedFileException unreadable) {
+            return Optional.empty();
+        }
     }
 }

@@ -81,3 +81,18 @@ def test_outage_of_dead_letter_storage_delays_no_rows(cluster):
     cluster.simulator.add_fault("outage", "STORAGE", "ERROR", 503, substring=f"db/{DEAD_LETTERS}/")
     append_records(producer.directory / "0.jsonl", [b"not JSON"])
     assert producer.measure_longest_wait(30, 10) <= 10
+
+
+def test_deleted_job_is_replayed_from_its_file(cluster, create_job):
+    job = create_job()
+    job.send_records({"id": 1, "note": "late"})
+    job.submit_job(columns={"id": "long"})
+    require_rows(cluster, f"db.{DEAD_LETTERS}", 1)
+    cluster.run_command("job", "delete", "a", "--retire")
+    add_column(cluster, "note", StringType())
+
+    cluster.run_command(
+        "job", "replay-dead-letters", cluster.directory / "a.yaml", "--catalog-properties", cluster.properties_file
+    )
+
+    assert job.read_rows() == [{"id": 1, "note": "late"}]

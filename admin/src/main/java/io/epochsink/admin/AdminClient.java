@@ -225,7 +225,7 @@ public final class AdminClient implements AutoCloseable {
         });
     }
 
-    private Optional<JobDetails> findJob(String job) {
+    public Optional<JobDetails> findJob(String job) {
         try {
             return Optional.of(getJob(job));
         } catch (AdminException error) {

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 
@@ -90,6 +91,19 @@ final class CompletenessText {
             }
         });
         return jobs.isEmpty() ? "none" : formatJobList(jobs) + ". Any hour can lack these records";
+    }
+
+    static Optional<String> formatLostDeadLetters(TableStatus table) {
+        List<String> jobs = new TreeMap<>(table.getDeadLettersMap())
+                .entrySet().stream()
+                        .filter(job -> job.getValue().getLostCount() > 0)
+                        .map(job -> Formats.formatCount(job.getValue().getLostCount()) + " of " + job.getKey())
+                        .toList();
+        return jobs.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        formatJobList(jobs)
+                                + " are missing from the dead-letter table, and their staged files are deleted. If that table was rolled back, undo the rollback");
     }
 
     private static String formatJobList(List<String> jobs) {

@@ -42,6 +42,7 @@ final class TableStatusText {
         text.addRow("Complete until", CompletenessText.formatSourceTime(status));
         text.addRow("Saved through", replaceEmpty(status.getSavedThrough(), "unknown"));
         text.addRow("Open dead letters", CompletenessText.formatOpenDeadLetters(status));
+        CompletenessText.formatLostDeadLetters(status).ifPresent(lost -> text.addRow("Lost dead letters", lost));
         text.addRow("Live files", formatCount(status.getLiveFileCount()));
         text.addRow(
                 "Compaction backlog",

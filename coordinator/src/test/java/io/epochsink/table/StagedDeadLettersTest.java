@@ -75,6 +75,58 @@ class StagedDeadLettersTest extends SequencedTableTest {
                 () -> abandonedCopies.stream().noneMatch(fixture::hasObject));
     }
 
+    @Test
+    void statusCountsTheDeadLettersOfDeletedFiles() {
+        var outage = fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/copies-"));
+        List<String> stagedLocations = saveDeadLetters();
+        restartNode(() -> {
+            fixture.storage.deleteObjects(stagedLocations);
+            outage.close();
+        });
+
+        TableFixture.waitUntil(
+                "the status has the lost dead letters",
+                () -> node.getTableStatus().getDeadLettersMap().values().stream()
+                        .anyMatch(counts -> counts.getLostCount() == TestJob.WRITER_COUNT));
+    }
+
+    @Test
+    void missingLedgerEntryOfARemovedJobDiscardsNoLaterDeadLetter() {
+        var outage = fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/copies-"));
+        saveDeadLetters();
+        String firstEntry = committer.loadWatermark(job).ledgerLocation();
+        saveDeadLetters();
+        node.deleteJob(job);
+        waitForDeletions();
+
+        restartNode(() -> {
+            removeWatermark();
+            fixture.storage.deleteObjects(List.of(firstEntry));
+            outage.close();
+        });
+        TableFixture.waitUntil("the drain has ended", () -> node.getState().getDeadLetterDrainsCount() == 0);
+
+        assertThat(readDeadLetterEpochs()).containsExactly(2L, 2L);
+    }
+
+    @Test
+    void deadLetterTableIsMaintainedWithoutAWatermarkThatHasDeadLetters() {
+        saveDeadLetters();
+        waitForDeadLetters(TestJob.WRITER_COUNT);
+        node.close();
+        removeWatermark();
+        fixture.loadTable()
+                .updateProperties()
+                .remove(DeadLetterEpochs.PROPERTY_PREFIX + job.getName())
+                .commit();
+
+        startNode();
+
+        TableFixture.waitUntil(
+                "the dead-letter table has a sequencer",
+                () -> node.getTableStatus().getDeadLetterTable().getSnapshotCount() > 0);
+    }
+
     private List<String> listCopies() {
         return fixture.listObjects(fixture.loadDeadLetterTable().location() + "/data/epochsink/copies-");
     }

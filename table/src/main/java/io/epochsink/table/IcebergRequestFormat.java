@@ -117,6 +117,11 @@ final class IcebergRequestFormat implements RequestFormat {
     }
 
     @Override
+    public boolean mayHaveUncountedRows(JobDeadLetters job) {
+        return DeadLetterAppender.mayHaveUncountedRows(base, job);
+    }
+
+    @Override
     public void appendDeadLetters(List<DeadLetterSelection> selections) {
         services.deadLetters().appendDeadLetters(getBuilder(), selections);
     }

@@ -228,6 +228,13 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
+    public CompletableFuture<Boolean> hasDeadLetterSnapshots() {
+        return calls.submitCall(() -> catalog.loadTable(TableDefinition.parseIdentifier(getDeadLetterTableName()), null)
+                .filter(table -> !table.metadata().snapshots().isEmpty())
+                .isPresent());
+    }
+
+    @Override
     public CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job) {
         return calls.submitCall(() -> deadLetters.readBacklog(job));
     }

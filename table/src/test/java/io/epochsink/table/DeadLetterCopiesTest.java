@@ -1,15 +1,11 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Iterables;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
+import com.google.common.collect.Lists;
 import io.epochsink.protocol.v1.PreparedEpoch;
-import io.epochsink.table.v1.EntryReference;
-import org.apache.iceberg.Table;
-import org.apache.iceberg.DataFile;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
@@ -22,7 +18,9 @@ import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.deadletter.DeadLetterAppender;
 import io.epochsink.table.deadletter.DeadLetterBudget;
+import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.TableLocations;
+import io.epochsink.table.v1.EntryReference;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.Arrays;
@@ -30,6 +28,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,7 +113,8 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
                         .join()
                         .epochs())
                 .extracting(EntryReference::getEpoch)
-                .containsExactlyElementsOf(LongStream.rangeClosed(1, 128).boxed().toList());
+                .containsExactlyElementsOf(
+                        LongStream.rangeClosed(1, 128).boxed().toList());
         publishParts(3);
         assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(listExpectedEpochs(270));
     }
@@ -132,6 +135,60 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
         publishParts(4);
 
         assertThat(readEpochs()).containsExactlyInAnyOrderElementsOf(listExpectedEpochs(330));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removalOfTheWatermarkFromTheDeadLetterTableDoublesNoRow(boolean hasLaterCommit) {
+        publishParts(1);
+        fixture.loadDeadLetterTable()
+                .updateProperties()
+                .remove(JobWatermark.PROPERTY_PREFIX + job.getName())
+                .commit();
+        if (hasLaterCommit) {
+            publisher.commitFence();
+        }
+        saveDeadLetters();
+
+        publishParts(1);
+
+        assertThat(readEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @Test
+    void restoreToBeforeTheReplacementOfAJobDoublesNoRow() {
+        publishParts(1);
+        CommitIntent.DeadLetters first = planPublication();
+        fixture.loadTable()
+                .updateProperties()
+                .remove(JobWatermark.PROPERTY_PREFIX + job.getName())
+                .commit();
+        job = startJob();
+        saveDeadLetters();
+        publishParts(1);
+
+        publisher.commitBatch(new CommitIntent.DeadLetters(List.of(DeadLetterBacklog.compareTables(
+                        job.getName(), first.jobs().get(0).committed(), publisher.loadTable())
+                .orElseThrow())));
+
+        assertThat(readEpochs()).containsExactly(1L, 1L, 1L, 1L);
+    }
+
+    @Test
+    void ledgerOfARemovedJobMayLackOnlyItsOldestEntries() {
+        String firstEntry = committer.loadWatermark(job).ledgerLocation();
+        saveDeadLetters();
+        String secondEntry = committer.loadWatermark(job).ledgerLocation();
+        saveDeadLetters();
+        CommitIntent.JobDeadLetters removed = planPublication().jobs().get(0).asRemovedJob();
+
+        fixture.storage.deleteObjects(List.of(secondEntry));
+        assertThatThrownBy(publisher.store().readBacklog(removed)::join).hasMessageContaining(secondEntry);
+
+        fixture.storage.deleteObjects(List.of(firstEntry));
+        publisher.commitBatch(new CommitIntent.DeadLetters(List.of(removed)));
+        assertThat(readEpochs()).containsExactly(3L, 3L);
     }
 
     @Test

@@ -225,7 +225,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
         jobs.keySet().removeAll(removedJobs.planPublications(view, repairedJobs, backlog::add));
         publications.keySet().retainAll(jobs.keySet());
         jobs.forEach((job, committed) -> publications
-                .computeIfAbsent(job, name -> new JobPublication(name, main, context, /* isRemoved= */ false))
+                .computeIfAbsent(job, name -> new JobPublication(name, main, context))
                 .planPublication(
                         DeadLetterBacklog.compareTables(job, committed, view).orElseThrow(), view.findWatermark(job))
                 .ifPresent(backlog::add));

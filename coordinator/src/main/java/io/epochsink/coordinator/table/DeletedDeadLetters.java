@@ -56,10 +56,19 @@ final class DeletedDeadLetters {
 
     /** Adds each known count to the job's entry in {@code status}. */
     void populateStatus(TableStatus.Builder status) {
-        Map.copyOf(status.getDeadLettersMap())
-                .forEach((job, counts) -> findCount(job, counts)
-                        .ifPresent(count -> status.putDeadLetters(
-                                job, counts.toBuilder().setDeletedCount(count).build())));
+        Map.copyOf(status.getDeadLettersMap()).forEach((job, counts) -> {
+            DeadLetterCounts.Builder completed = counts.toBuilder().setLostCount(countLostRows(job, counts));
+            findCount(job, counts).ifPresent(completed::setDeletedCount);
+            status.putDeadLetters(job, completed.build());
+        });
+    }
+
+    private long countLostRows(String job, DeadLetterCounts counts) {
+        TableView view = context.loader.getView();
+        Watermark published = DeadLetterPlanner.getWatermarks(context).get(job);
+        return view != null && published != null && published.jobUuid().equals(counts.getJobUuid())
+                ? view.countLostDeadLetters(job)
+                : 0;
     }
 
     private Optional<Long> findCount(String job, DeadLetterCounts counts) {

@@ -1,27 +1,18 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
-import io.epochsink.runtime.Futures;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
-import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What one job's ledger says of the dead letters that the dead-letter table lacks. */
 final class JobPublication {
-    private static final Logger LOG = LoggerFactory.getLogger(JobPublication.class);
-
     /** The result of one read of the ledger. */
     private record Comparison(CommitIntent.JobDeadLetters watermarks, DeadLetterBacklog backlog) {}
 
     private final String job;
-    private final boolean isRemoved;
     private final CommitContext main;
     private final CommitContext context;
     private final CallSlot reads;
@@ -36,10 +27,8 @@ final class JobPublication {
 
     private long mainLoadNumber;
 
-    /** {@code isRemoved} is whether the main table lacks the job's watermark. */
-    JobPublication(String job, CommitContext main, CommitContext context, boolean isRemoved) {
+    JobPublication(String job, CommitContext main, CommitContext context) {
         this.job = job;
-        this.isRemoved = isRemoved;
         this.main = main;
         this.context = context;
         reads = new CallSlot(context.createPlannerContext(), "read the dead letters of job " + job);
@@ -61,7 +50,8 @@ final class JobPublication {
                 && known.watermarks().committed().deadLetterCount()
                         == watermarks.committed().deadLetterCount();
         if (!isCurrent && reads.isFree()) {
-            reads.startCall(readBacklog(watermarks), backlog -> comparison = new Comparison(watermarks, backlog));
+            reads.startCall(
+                    context.store.readBacklog(watermarks), backlog -> comparison = new Comparison(watermarks, backlog));
         }
         if (known == null || !isValid || !main.loader.hasLoaded(mainLoadNumber)) {
             return Optional.empty();
@@ -126,20 +116,6 @@ final class JobPublication {
 
     String getError() {
         return reads.getError();
-    }
-
-    /** The ledger of a removed job is deleted once its dead letters are published, and the dead-letter table may be dropped later. */
-    private CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters watermarks) {
-        return context.store.readBacklog(watermarks).exceptionallyCompose(error -> {
-            if (!isRemoved || !(Futures.unwrapError(error) instanceof InvalidJobException missing)) {
-                return CompletableFuture.failedFuture(error);
-            }
-            LOG.info(
-                    "Job {}: the ledger of a removed watermark has no dead letters left to publish: {}",
-                    job,
-                    missing.getMessage());
-            return CompletableFuture.completedFuture(new DeadLetterBacklog(List.of(), 0, false));
-        });
     }
 
     /** The main table may have gained epochs since, but not gone back. */

@@ -52,9 +52,12 @@ final class RemovedJobs {
                 } else if (!waitingJobs.contains(job)) {
                     plannedUuids.add(removed.jobUuid());
                     JobPublication publication = publicationsByUuid.computeIfAbsent(
-                            removed.jobUuid(), uuid -> new JobPublication(job, main, context, /* isRemoved= */ true));
+                            removed.jobUuid(), uuid -> new JobPublication(job, main, context));
                     Optional<CommitIntent.JobDeadLetters> unpublished = publication.planPublication(
-                            DeadLetterBacklog.compareTables(job, removed, view).orElseThrow(), stored);
+                            DeadLetterBacklog.compareTables(job, removed, view)
+                                    .orElseThrow()
+                                    .asRemovedJob(),
+                            stored);
                     if (publication.isComplete()) {
                         completeUuids.add(removed.jobUuid());
                     } else {

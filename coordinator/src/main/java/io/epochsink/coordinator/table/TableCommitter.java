@@ -47,8 +47,9 @@ public final class TableCommitter {
     private final TableSequencer sequencer;
     private final Proposer drainProposer;
     private final ClusterRecordCheck clusterRecord;
+    private final DeadLetterProbe deadLetterProbe;
 
-    /** Null until a watermark of the table has, or has had, a dead letter. */
+    /** Null until a watermark of the table has, or has had, a dead letter, or the probe finds snapshots. */
     private @Nullable DeadLetters deadLetters;
 
     private @Nullable Drain drain;
@@ -60,6 +61,7 @@ public final class TableCommitter {
         epochs = new EpochPlanner(context, this::planFence, () -> drain != null);
         sequencer = new TableSequencer(
                 context, epochs, describeJobs(this::getFirstNeededEpoch, (job, watermark) -> false), () -> true);
+        deadLetterProbe = new DeadLetterProbe(context);
         clusterRecord = new ClusterRecordCheck(context);
         drainProposer = new Proposer(environment.log(), context.loop, context.alarm);
     }
@@ -132,7 +134,7 @@ public final class TableCommitter {
             sequencer.startDueLoad();
             return;
         }
-        if (deadLetters == null && !ownsDeadLetterTable() && hasDeadLetters()) {
+        if (deadLetters == null && !ownsDeadLetterTable() && (hasDeadLetters() || deadLetterProbe.pollSnapshots())) {
             deadLetters = openDeadLetterTable();
         }
 

@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.google.common.collect.Multiset;
 import io.epochsink.admin.AdminClient;
 import io.epochsink.admin.ConnectionOptions;
+import io.epochsink.admin.JobFile;
+import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.sources.format.PayloadEncoder;
 import io.epochsink.sources.format.RecordFormats;
@@ -27,7 +29,9 @@ import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableDefinition;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +53,8 @@ import picocli.CommandLine.Spec;
 @Command(description = "Saves the job's dead letters that now fit its table, each once. Repeating it is harmless.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ReplayCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "NAME")
-    private String job;
+    @Parameters(paramLabel = "NAME", description = "The job's name, or the last job file of a deleted job.")
+    private String jobNameOrFile;
 
     @Option(names = "--reason", paramLabel = "TEXT", description = "Only those whose reason contains this text.")
     private String reason = "";
@@ -96,7 +100,7 @@ public final class ReplayCommand implements Callable<Integer> {
         try (AdminClient admin = connection.openForChange();
                 CatalogClient catalog = new CatalogClient(catalogProperties);
                 ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties)) {
-            JobSpec spec = admin.getJob(job).getSpec();
+            JobSpec spec = readSpec(admin);
             ObjectStorage storage = sharedStorage.withProperties(
                     () -> catalog.getStorageProperties(TableDefinition.parseIdentifier(spec.getTable())));
             // First, because it follows the main table and so must not be the newer of the two.
@@ -104,7 +108,7 @@ public final class ReplayCommand implements Callable<Integer> {
                     loadDeadLetterTable(catalog, sharedStorage, DeadLetterTable.getTableName(spec.getTable()));
             ReplayTarget target = new ReplayTarget(
                     spec, new TableClient(catalog, storage, spec.getTable()), storage, admin::runTableRequest);
-            DeadLetterReader reader = new DeadLetterReader(deadLetters, storage, job);
+            DeadLetterReader reader = new DeadLetterReader(deadLetters, storage, spec.getName());
             DeadLetterClassifier classifier = new DeadLetterClassifier(reader, target.getWatermark());
             PartitionedScan scan = new PartitionedScan(reader, target, classifier, firstEpoch, isSelected);
             if (isListing) {
@@ -114,6 +118,24 @@ public final class ReplayCommand implements Callable<Integer> {
             }
         }
         return 0;
+    }
+
+    /** The cluster has no definition of a deleted job. For any other, it has the current one. */
+    private JobSpec readSpec(AdminClient admin) {
+        Optional<JobDetails> named = admin.findJob(jobNameOrFile);
+        if (named.isPresent()) {
+            return named.get().getSpec();
+        }
+        Path file = Path.of(jobNameOrFile);
+        checkArgument(
+                Files.isRegularFile(file),
+                "no job is named '%s'; for a deleted job, give its job file instead of its name",
+                jobNameOrFile);
+        JobSpec spec = JobFile.read(file).buildSpec(Instant.now());
+        return admin.findJob(spec.getName())
+                .map(JobDetails::getSpec)
+                .filter(current -> current.getTable().equals(spec.getTable()))
+                .orElse(spec);
     }
 
     private Predicate<DeadLetter> createFilter() {
@@ -197,7 +219,7 @@ public final class ReplayCommand implements Callable<Integer> {
         checkArgument(
                 source instanceof KafkaOptions || source instanceof JsonlOptions,
                 "job %s has a source of type %s; expected kafka or jsonl",
-                job,
+                spec.getName(),
                 spec.getSource().getType());
         Map<String, String> kafkaProperties = kafkaPropertiesFile == null
                 ? Map.of()

@@ -97,9 +97,24 @@ public sealed interface CommitIntent {
      * @param isEarlierJob whether the main table no longer counts this job's dead letters. Then {@code committed} is its last watermark in the dead-letter table.
      */
     record JobDeadLetters(
-            String job, EntryReference published, long retainedEpoch, Watermark committed, boolean isEarlierJob) {
+            String job,
+            EntryReference published,
+            long retainedEpoch,
+            Watermark committed,
+            boolean isEarlierJob,
+            boolean isRemovedJob) {
+        public JobDeadLetters(
+                String job, EntryReference published, long retainedEpoch, Watermark committed, boolean isEarlierJob) {
+            this(job, published, retainedEpoch, committed, isEarlierJob, false);
+        }
+
         public JobDeadLetters(String job, EntryReference published, long retainedEpoch, Watermark committed) {
             this(job, published, retainedEpoch, committed, false);
+        }
+
+        /** Marks {@code committed} as a watermark that was removed from the main table, whose ledger is deleted once it is published. */
+        public JobDeadLetters asRemovedJob() {
+            return new JobDeadLetters(job, published, retainedEpoch, committed, isEarlierJob, true);
         }
 
         public boolean isRolledBack(long epoch) {

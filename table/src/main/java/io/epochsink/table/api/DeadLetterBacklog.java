@@ -19,7 +19,8 @@ import java.util.stream.Stream;
  * @param hasSupersededEpochs whether the dead-letter table has later epochs, which the main table lacks
  * @param hasLaterEpochs whether {@code epochs} is only the start of the backlog. It then passes the published and the retained epoch.
  */
-public record DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs, boolean hasLaterEpochs) {
+public record DeadLetterBacklog(
+        List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs, boolean hasLaterEpochs) {
     public DeadLetterBacklog(List<EntryReference> epochs, long commonEpoch, boolean hasSupersededEpochs) {
         this(epochs, commonEpoch, hasSupersededEpochs, false);
     }

@@ -28,7 +28,7 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
     public static final String FIELD_IDENTITIES_PREFIX = "epochsink.field-identities.";
 
     /** With a job's name, the dead-letter table's property with the last rolled-back epoch that may await its publication, or 0. */
-    private static final String ROLLED_BACK_EPOCH_PREFIX = "epochsink.rolled-back-epoch.";
+    public static final String ROLLED_BACK_EPOCH_PREFIX = "epochsink.rolled-back-epoch.";
 
     public record Limits(int deadLetterEpochsPerJob, int requestLogCapacity) {
         public static final Limits DEFAULTS = new Limits(100, RequestLog.CAPACITY);
@@ -234,13 +234,16 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
         // The request moves the watermark back, so it no longer shows the rolled-back epochs that remain.
         String property = ROLLED_BACK_EPOCH_PREFIX + job.job();
         long storedEpoch = base.getVersion().getLongProperty(property);
+        long comparedEpoch = format.mayHaveUncountedRows(job)
+                ? Math.max(storedEpoch, job.committed().epoch())
+                : storedEpoch;
         long lastRolledBackEpoch = backlog.epochs().stream()
                 .mapToLong(EntryReference::getEpoch)
-                .filter(epoch -> job.isRolledBack(epoch) || epoch <= storedEpoch)
+                .filter(epoch -> job.isRolledBack(epoch) || epoch <= comparedEpoch)
                 .max()
                 .orElse(0);
-        if (backlog.hasLaterEpochs() && storedEpoch > backlog.commonEpoch()) {
-            lastRolledBackEpoch = Math.max(lastRolledBackEpoch, storedEpoch);
+        if (backlog.hasLaterEpochs() && comparedEpoch > backlog.commonEpoch()) {
+            lastRolledBackEpoch = Math.max(lastRolledBackEpoch, comparedEpoch);
         }
         if (lastRolledBackEpoch != storedEpoch) {
             chain.setProperty(property, Long.toString(lastRolledBackEpoch));

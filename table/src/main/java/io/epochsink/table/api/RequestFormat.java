@@ -51,6 +51,11 @@ public interface RequestFormat {
 
     DeadLetterBacklog readBacklog(JobDeadLetters job);
 
+    /** Returns whether the base may have rows of {@code job} although it lacks its watermark, so that its backlog is compared with the head. */
+    default boolean mayHaveUncountedRows(JobDeadLetters job) {
+        return false;
+    }
+
     /** Adds a snapshot with copies of these dead letters, and moves their jobs' watermarks. It skips a deleted staged file, which the audit reports. */
     void appendDeadLetters(List<DeadLetterSelection> selections);
 

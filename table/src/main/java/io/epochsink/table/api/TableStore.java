@@ -79,6 +79,11 @@ public interface TableStore extends AutoCloseable {
     /** Creates this table's dead-letter table if it is missing, validates it, and returns its {@link TableVersion#locations}. */
     CompletableFuture<String> createDeadLetterTable();
 
+    /** Returns whether the dead-letter table exists and has a snapshot. */
+    default CompletableFuture<Boolean> hasDeadLetterSnapshots() {
+        return CompletableFuture.completedFuture(false);
+    }
+
     /** Reads the job's backlog from its ledger. */
     CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job);
 

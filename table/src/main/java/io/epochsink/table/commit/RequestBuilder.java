@@ -90,7 +90,7 @@ public final class RequestBuilder {
     /** That of the request's last snapshot that adds rows, or 0. */
     private long appendSequenceNumber;
 
-    private final long otherClientRowCount;
+    private long otherClientRowCount;
     private @Nullable List<MissingEpochs> acceptedEpochs;
     private boolean confirmsReplays;
     private boolean recordsDeadLetterEpochs;
@@ -171,6 +171,11 @@ public final class RequestBuilder {
     /** Attributes to other clients the rows that a watermark of the base counts and its replacement does not. */
     public void addReleasedRows(long rowCount) {
         releasedRowCount += rowCount;
+    }
+
+    /** Takes rows of a removed watermark, which a new one counts again, from those of other clients in the snapshots that are added afterwards. */
+    public void reclaimRows(long rowCount) {
+        otherClientRowCount -= rowCount;
     }
 
     /** Sets the value of {@link Summaries#PUBLISHED_EPOCHS} in the snapshots that are added afterwards. */

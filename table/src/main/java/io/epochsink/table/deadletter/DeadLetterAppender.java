@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.CommitIntent.JobDeadLetters;
 import io.epochsink.table.api.DeadLetterBacklog;
+import io.epochsink.table.api.IntentEncoder;
 import io.epochsink.table.api.RequestFormat.DeadLetterSelection;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
@@ -73,12 +74,34 @@ public final class DeadLetterAppender {
         return ledger.readBacklogStart(job);
     }
 
+    /** That follows the removal of the job's watermark from {@code base}, or a restore of the main table to before the job's replacement. */
+    public static boolean mayHaveUncountedRows(LoadedTable base, JobDeadLetters job) {
+        if (base.getWatermarks().containsKey(job.job())) {
+            return !job.isEarlierJob()
+                    && findStoredWatermark(base, job).isEmpty()
+                    && base.hasReplacedJob(job.job(), job.committed().jobUuid());
+        }
+        return base.getMetadata().properties().containsKey(IntentEncoder.ROLLED_BACK_EPOCH_PREFIX + job.job())
+                || base.getPublishedEpochs()
+                        .ancestorEpochs()
+                        .filter(epochs -> epochs.containsKey(job.job()))
+                        .isPresent();
+    }
+
     /** Publishes the first epochs of at least one of {@code selections}. Blocks on storage, and for the budget. */
     public void appendDeadLetters(RequestBuilder request, List<DeadLetterSelection> selections) {
         CopiedRows copies = copier.copyRows(request, selections);
         List<Publication> publications = copies.jobs().stream()
                 .map(rows -> createPublication(rows.findSelection(selections).orElseThrow(), rows))
                 .toList();
+        for (CopiedRows.JobRows rows : copies.jobs()) {
+            // The property outlives the removal of the job's watermark, and then shows that the table has had one.
+            String property =
+                    IntentEncoder.ROLLED_BACK_EPOCH_PREFIX + rows.origin().job();
+            if (!request.getBase().getMetadata().properties().containsKey(property)) {
+                request.setProperty(property, Long.toString(rows.origin().lastRolledBackEpoch()));
+            }
+        }
         Map<String, Long> epochsByJob = request.getBase().getPublishedEpochs().computeSummary(watermark -> {
             throw new IllegalStateException(
                     "Cannot publish while the published epoch of job UUID " + watermark.jobUuid() + " is unknown");
@@ -93,6 +116,7 @@ public final class DeadLetterAppender {
                     isReplaced ? 0 : publication.getLastEntry().getEpoch());
         }
         request.setPublishedEpochs(epochsByJob);
+        publications.forEach(publication -> request.reclaimRows(countReclaimedRows(request.getBase(), publication)));
         Snapshot snapshot = request.addSnapshot(
                 SnapshotChange.createAppend(copies.manifest().stream().toList(), Map.of()));
         for (Publication publication : publications) {
@@ -104,6 +128,20 @@ public final class DeadLetterAppender {
                 recordReplacedWatermark(request, publication, watermark);
             }
         }
+    }
+
+    /** Without a rollback or a replacement, the head has rows of unpublished epochs only after the removal of the job's watermark. */
+    private static long countReclaimedRows(LoadedTable base, Publication publication) {
+        JobWatermark stored = base.getWatermarks().get(publication.job().job());
+        long commonEpoch = publication.backlog().commonEpoch();
+        if (stored != null && (stored.republications() != null || stored.epoch() != commonEpoch)) {
+            return 0;
+        }
+        long rowCount = publication.epochs().stream()
+                .filter(epoch -> epoch.getNumber() > commonEpoch)
+                .mapToLong(Epoch::countDeadLetters)
+                .sum();
+        return rowCount - publication.addedRowCount() - publication.lostRowCount();
     }
 
     private static Optional<JobWatermark> findStoredWatermark(LoadedTable base, JobDeadLetters job) {

@@ -1,20 +1,21 @@
 package io.epochsink.table.deadletter;
 
-import java.util.List;
-import java.util.Comparator;
-import io.epochsink.table.metadata.DamagedFileException;
 import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.storage.StoredObject;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.metadata.DamagedFileException;
+import io.epochsink.table.metadata.DeadLetterEpochs;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.EpochManifest;
 import io.epochsink.table.v1.LedgerEntry;
-import java.time.Duration;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 
 /** Follows the ledger's links between the epochs that have dead letters. Methods are thread-safe and block. */
@@ -60,7 +61,8 @@ public final class DeadLetterLedger {
     }
 
     public DeadLetterBacklog readBacklog(CommitIntent.JobDeadLetters job) {
-        return readBacklog(job, job.isEarlierJob() ? job.published() : readHead(job).getLastDeadLetters());
+        return readBacklog(
+                job, job.isEarlierJob() ? job.published() : readHead(job).getLastDeadLetters());
     }
 
     /** As {@link #readBacklog}, but of a long backlog it reads only the start, so its work does not grow with an outage. */
@@ -68,7 +70,19 @@ public final class DeadLetterLedger {
         if (job.isEarlierJob()) {
             return readBacklog(job);
         }
-        Epoch head = readHead(job);
+        Epoch head;
+        try {
+            head = readHead(job);
+        } catch (InvalidJobException missing) {
+            if (!job.isRemovedJob()) {
+                throw missing;
+            }
+            if (Math.min(job.published().getEpoch(), job.retainedEpoch())
+                    < job.committed().epoch()) {
+                checkLedgerDeletion(job, job.committed().epoch(), missing);
+            }
+            return new DeadLetterBacklog(List.of(), 0, false);
+        }
         EntryReference last = skipBack(
                         job.committed(),
                         head,
@@ -81,19 +95,23 @@ public final class DeadLetterLedger {
     private DeadLetterBacklog readBacklog(CommitIntent.JobDeadLetters job, EntryReference lastCommitted) {
         Watermark committed = job.committed();
         return DeadLetterBacklog.findBacklog(job, lastCommitted, reference -> {
-                    try {
-                        return Optional.of(readEpoch(committed, reference).previous());
-                    } catch (InvalidJobException missing) {
-                        // The ledger of an earlier job is deleted together with its floor.
-                        if (job.isEarlierJob()
-                                || reference.getEpoch()
-                                        < Ledger.openAt(storage, committed.ledgerLocation())
-                                                .readFloor()) {
-                            return Optional.empty();
-                        }
-                        throw missing;
-                    }
-                });
+            try {
+                return Optional.of(readEpoch(committed, reference).previous());
+            } catch (InvalidJobException missing) {
+                // The ledger of an earlier job is deleted together with its floor.
+                if (job.isEarlierJob()
+                        || reference.getEpoch()
+                                < Ledger.openAt(storage, committed.ledgerLocation())
+                                        .readFloor()) {
+                    return Optional.empty();
+                }
+                if (!job.isRemovedJob()) {
+                    throw missing;
+                }
+                checkLedgerDeletion(job, reference.getEpoch(), missing);
+                return Optional.empty();
+            }
+        });
     }
 
     /** Reads an epoch of the ledger that holds {@code committed}. */
@@ -109,10 +127,21 @@ public final class DeadLetterLedger {
                     entry.getClosedAtUnixMs(),
                     entry.getTotalDeadLetterCount(),
                     entry.getPreviousState().getLastDeadLetters(),
- entry.getPreviousState().getSkipReferencesList());
+                    entry.getPreviousState().getSkipReferencesList());
             epochs.put(key, epoch);
         }
         return epoch;
+    }
+
+    /** Orphan removal deletes the ledger of a removed job by age, without a floor. So an older entry proves that {@code epoch} is lost. */
+    private void checkLedgerDeletion(CommitIntent.JobDeadLetters job, long epoch, InvalidJobException missing) {
+        Ledger ledger = Ledger.openAt(storage, job.committed().ledgerLocation());
+        Iterator<StoredObject> objects = storage.listObjects(ledger.getDirectory());
+        if (objects.hasNext() && ledger.parseEpoch(objects.next().location()).orElse(epoch) < epoch) {
+            throw new InvalidJobException(
+                    "%s. Restore that object, or to discard the unpublished dead letters of the removed job, remove the main table's property %s"
+                            .formatted(missing.getMessage(), DeadLetterEpochs.PROPERTY_PREFIX + job.job()));
+        }
     }
 
     private Epoch readHead(CommitIntent.JobDeadLetters job) {

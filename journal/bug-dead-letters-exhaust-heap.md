@@ -14,6 +14,9 @@
 `BlockingCalls` now also interrupts a call that has timed out, and fails a call that throws an `Error`. Loads and the migration of job records are exempt from the interruption:
 they keep no progress, so one that needs over two minutes would never end.
 
+**Measured.** A million byte offsets take 2.7 bytes of heap each instead of 144. Eight jobs replayed 17.6 million records, with a peak RSS of 757 MB in a coordinator.
+Beside a client that commits every 0.3 s, a coordinator on one core published 300,000 dead letters in 19 s, with a peak RSS of 496 MB.
+
 **Options, compared by reasoning.**
 
 | Option | Assessment |
@@ -31,3 +34,6 @@ they keep no progress, so one that needs over two minutes would never end.
 
 **Costs.** A node copies three large backlogs at once, and others wait, also while the storage of those three hangs until its timeouts. Abandoned copies stay until their lease is revoked.
 A committer of 0.5.0 deletes them only after 1,000 further commits. After a rollback of the dead-letter table, copies depend on its head, so another client's frequent commits still delay those.
+
+**Still open.** A process holds the slices of a table's deleted jobs once, but without a limit, until their watermarks are removed. To compare each new file against storage instead would
+read every deleted job's ledger entry for each file. An index of hashes would be smaller, and was not built.

@@ -5,7 +5,7 @@
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | After the removal of a job's watermark from the dead-letter table, its 20 dead letters were published again. So were those of a replaced job, after a restore of only the main table. | A missing watermark meant "nothing published". | If the table shows that it has had the watermark, the backlog is compared with the head's rows, as after a rollback. | `DeadLetterCopiesTest`: `removalOfTheWatermark...`, `restoreToBefore...` |
-| One missing ledger entry of a removed job discarded all its 30 unpublished dead letters. | Any missing entry meant "the ledger was deleted after the publication". | The intact epochs are published. If an older entry exists, no deletion explains the gap, so the files stay and the status names the entry. | `StagedDeadLettersTest.missingLedgerEntry...`, `DeadLetterCopiesTest.ledgerOfARemovedJob...` |
+| One missing ledger entry of a removed job discarded all its 30 unpublished dead letters. | Any missing entry meant "the ledger was deleted after the publication". | If only the oldest entries are missing, the intact epochs are published. Otherwise no deletion explains the gap, so the files stay and the status names the entry, as for a running job. | `StagedDeadLettersTest.missingLedgerEntry...`, `DeadLetterCopiesTest.ledgerOfARemovedJob...` |
 | After the main table was dropped and created again, an erased dead letter stayed in storage. | The committer maintained the dead-letter table only if a watermark of the main table had dead letters. | Otherwise it loads that table once in each term, and maintains it if it has a snapshot. | `StagedDeadLettersTest.deadLetterTableIsMaintained...` |
 | The dead letters of a deleted job could not be replayed. | The command took the job's definition from the cluster. | It also accepts the job file. | `test_deleted_job_is_replayed_from_its_file` |
 | Dead letters whose staged files were deleted, before their publication or before a late rollback, counted as deleted on purpose. | Only the audit compared the watermark's two counts. | `table status` reports them as lost. **They are still not recovered.** | `StagedDeadLettersTest.statusCountsTheDeadLetters...` |

@@ -24,6 +24,21 @@ public record MemoryBudget(long heapBytes) {
         return heapBytes / 8;
     }
 
+    /** Returns the limit for the buffers, long lines and gzip streams of all source files. */
+    public long getFileReadBytes() {
+        return heapBytes / 16;
+    }
+
+    /** Returns the limit for the indexes by which copies of source files are found. */
+    public long getFileIndexBytes() {
+        return heapBytes / 16;
+    }
+
+    /** Returns the limit for the state of followed files. Only about a sixth of the heap is in no other share. */
+    public long getFileStateBytes() {
+        return heapBytes / 2;
+    }
+
     /** Returns the limit for the records of all logs that are not on the disk. */
     public long getLogBytes() {
         return Math.min(heapBytes / 8, MAX_LOG_BYTES);

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds the slices of a job whose file is a copy of an earlier slice's. A rotated copy becomes a slice if it is listed
@@ -19,45 +19,50 @@ final class CopiedSlices {
     record Copy(Path original, boolean isPrefix) {}
 
     private final Path directory;
-    private final ContentIndex index = new ContentIndex();
+    private final IndexCache indexCache;
     private final Map<Path, Path> originalsByCopy = new HashMap<>();
-    private volatile Listing listing = new Listing(List.of());
-    private @Nullable Listing comparedListing;
+    private final AtomicLong generations = new AtomicLong(1);
+    private volatile Listing listing = new Listing(1, List.of());
+    private long comparedGeneration;
 
-    /** The slices of one assignment. Each instance is distinct, so that files are compared again after each round. */
-    static final class Listing {
-        private final List<Slice> slices;
+    /** The slices of one assignment. Each has a new, positive {@code generation}, so that files are compared again after each round. */
+    private record Listing(long generation, List<Slice> slices) {}
 
-        private Listing(List<Slice> slices) {
-            this.slices = slices;
-        }
-    }
-
-    CopiedSlices(Path directory) {
+    CopiedSlices(Path directory, IndexCache indexCache) {
+        this.indexCache = indexCache;
         this.directory = directory;
     }
 
     void setSlices(List<Slice> slices) {
-        listing = new Listing(slices);
+        listing = new Listing(generations.incrementAndGet(), slices);
     }
 
-    Listing getListing() {
-        return listing;
+    long getGeneration() {
+        return listing.generation;
     }
 
     /** The first call after {@link #setSlices} reads the files that have changed, as does one with {@code isChanged}. */
     synchronized Optional<Copy> findCopy(Path path, boolean isChanged) throws IOException {
         Listing current = listing;
-        if (isChanged || !current.equals(comparedListing)) {
-            comparedListing = null;
-            compareFiles(current.slices);
-            comparedListing = current;
+        boolean isOutdated = isChanged || current.generation != comparedGeneration;
+        if (!isOutdated && !originalsByCopy.containsKey(path)) {
+            return Optional.empty();
         }
-        Path original = originalsByCopy.get(path);
-        return original == null ? Optional.empty() : Optional.of(new Copy(original, index.isPrefixOf(path, original)));
+        try (IndexCache.Lease lease = indexCache.leaseIndex(this, current.slices.size())) {
+            lease.retainIndex();
+            if (isOutdated) {
+                comparedGeneration = 0;
+                compareFiles(current.slices, lease.index);
+                comparedGeneration = current.generation;
+            }
+            Path original = originalsByCopy.get(path);
+            return original == null
+                    ? Optional.empty()
+                    : Optional.of(new Copy(original, lease.index.isPrefixOf(path, original)));
+        }
     }
 
-    private void compareFiles(List<Slice> slices) throws IOException {
+    private void compareFiles(List<Slice> slices, ContentIndex index) throws IOException {
         // The follower of a missing file, or of one outside the directory, stops the job.
         List<Path> paths = slices.stream()
                 .map(slice -> directory.resolve(slice.getName()).normalize())

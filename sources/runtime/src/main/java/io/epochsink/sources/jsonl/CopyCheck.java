@@ -12,7 +12,7 @@ final class CopyCheck {
     private final Path path;
     private final SliceWriter slice;
     private final CopiedSlices copies;
-    private CopiedSlices.@Nullable Listing checkedListing;
+    private long checkedGeneration;
     private @Nullable FileVersion checkedVersion;
     private Optional<CopiedSlices.Copy> copy = Optional.empty();
 
@@ -30,15 +30,15 @@ final class CopyCheck {
         if (slice.getSavedOffset() > 0) {
             return Optional.empty();
         }
-        CopiedSlices.Listing listing = copies.getListing();
+        long generation = copies.getGeneration();
         boolean isChanged = copy.isPresent() && !version.equals(checkedVersion);
-        if (isChanged || !listing.equals(checkedListing)) {
+        if (isChanged || generation != checkedGeneration) {
             try {
                 copy = copies.findCopy(path, isChanged);
             } catch (NoSuchFileException e) {
                 throw new IOException("it cannot be compared with " + e.getFile(), e);
             }
-            checkedListing = listing;
+            checkedGeneration = generation;
             checkedVersion = version;
         }
         return copy;

@@ -59,7 +59,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     private volatile Optional<String> unselectedFiles = Optional.empty();
     private final GracePeriod unreadablePeriod;
     private final FirstLinesReporter firstLinesReporter;
-    private ContentIndex contentIndex = new ContentIndex();
     private List<Slice> previousSlices = List.of();
     private volatile Optional<String> lastError = Optional.empty();
 
@@ -90,7 +89,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
     public Scan scanSlices(List<Slice> jobSlices) {
         if (Collections.indexOfSubList(jobSlices, previousSlices) != 0) {
             // A slice has a new identity, so its indexed content is obsolete.
-            contentIndex = new ContentIndex();
+            sourceFiles.indexCache.removeIndex(this);
         }
         previousSlices = jobSlices;
         try {
@@ -98,7 +97,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             unreadablePeriod.reset();
             return scan;
         } catch (IOException | DirectoryIteratorException e) {
-            contentIndex = new ContentIndex();
+            sourceFiles.indexCache.removeIndex(this);
             String message = e instanceof NoSuchFileException
                     ? "The source path " + e.getMessage() + " does not exist"
                     : "Cannot read the source directory " + directory + ": " + e;
@@ -122,24 +121,48 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         }
         List<Path> skippedPaths = new ArrayList<>();
         List<Path> newPaths = listNewFiles(pathsByName, knownNames, skippedPaths);
+        Optional<String> skipError = skippedPaths.stream()
+                .flatMap(path -> describeSkippedPath(path).stream())
+                .findFirst();
+        if (newPaths.isEmpty()) {
+            lastError = skipError;
+            return new Scan(List.of(), Map.of(), skipError.isEmpty());
+        }
+        try (IndexCache.Lease lease = sourceFiles.indexCache.leaseIndex(this, pathsByName.size())) {
+            Scan scan = compareNewFiles(newPaths, pathsByName, knownNames, skipError, lease.index);
+            List<Slice> newSlices = scan.newSlices();
+            if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName, newSlices)) {
+                lastError = Optional.of("New files such as " + newSlices.get(0).getName()
+                        + " are not read while a file of the job has lost its first bytes, as after a rotation");
+                return Scan.FAILED;
+            }
+            lease.retainIndex();
+            return scan;
+        }
+    }
+
+    private Scan compareNewFiles(
+            List<Path> newPaths,
+            Map<String, Path> pathsByName,
+            Set<String> knownNames,
+            Optional<String> skipError,
+            ContentIndex contentIndex)
+            throws IOException {
         List<Slice> newSlices = new ArrayList<>();
         Map<String, ByteString> filePrefixes = new HashMap<>();
         Map<String, ByteString> decompressedPrefixes = new HashMap<>();
         Map<String, String> linkTargets = new HashMap<>();
         Map<String, Long> firstLinesHashes = new HashMap<>();
         Set<String> emptyNames = new HashSet<>();
-        Optional<String> error = skippedPaths.stream()
-                .flatMap(path -> describeSkippedPath(path).stream())
-                .findFirst();
+        Optional<String> error = skipError;
         boolean hasOmittedLines = error.isPresent();
-        if (!newPaths.isEmpty()) {
-            Set<Path> knownPaths = knownNames.stream()
-                    .map(name -> Objects.requireNonNull(pathsByName.get(name)))
-                    .collect(Collectors.toSet());
-            contentIndex.retainUnchanged(knownPaths);
-            for (Path path : knownPaths) {
-                contentIndex.addIfDistinct(path);
-            }
+        long prefixBytes = 0;
+        Set<Path> knownPaths = knownNames.stream()
+                .map(name -> Objects.requireNonNull(pathsByName.get(name)))
+                .collect(Collectors.toSet());
+        contentIndex.retainUnchanged(knownPaths);
+        for (Path path : knownPaths) {
+            contentIndex.addIfDistinct(path);
         }
         for (Path path : newPaths) {
             sourceFiles.checkFile(path);
@@ -178,9 +201,15 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                         .setName(name)
                         .setIdentity(identity.get())
                         .build());
+                if (prefixBytes > SliceDiscovery.MAX_FILE_DATA_BYTES) {
+                    continue;
+                }
                 filePrefixes.put(name, prefix);
+                prefixBytes += prefix.size();
                 if (GzipReader.isCompressed(name)) {
-                    decompressedPrefixes.put(name, ContentIndex.readContentPrefix(path));
+                    ByteString decompressed = ContentIndex.readContentPrefix(path);
+                    decompressedPrefixes.put(name, decompressed);
+                    prefixBytes += decompressed.size();
                 }
                 contentIndex.findFirstLinesHash(path).ifPresent(hash -> firstLinesHashes.put(name, hash.asLong()));
                 Path realPath = path.toRealPath();
@@ -190,12 +219,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             }
         }
         lastError = error;
-        if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName, newSlices)) {
-            contentIndex = new ContentIndex();
-            lastError = Optional.of("New files such as " + newSlices.get(0).getName()
-                    + " are not read while a file of the job has lost its first bytes, as after a rotation");
-            return Scan.FAILED;
-        }
         return new Scan(
                 newSlices,
                 filePrefixes,

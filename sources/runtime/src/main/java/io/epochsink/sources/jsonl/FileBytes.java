@@ -11,7 +11,7 @@ import java.util.Arrays;
 /** Positional reads that are short only at the end of the file. */
 final class FileBytes {
     /** The JDK keeps a direct buffer per thread that is as large as the largest single read. */
-    private static final int MAX_READ_BYTES = 256 << 10;
+    private static final int MAX_READ_BYTES = 64 << 10;
 
     private FileBytes() {}
 

@@ -80,12 +80,12 @@ final class FileFollower implements PolledSlices.SliceReader {
         this.writer = writer;
         this.files = context.files;
         this.payloads = context.payloads;
-        this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices);
+        this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices, files.indexCache);
         this.copyCheck = new CopyCheck(path, slice, context.copies);
         this.verifier = new ContentVerifier(path, context.verificationLimiter, context.gracePeriod);
         this.loggedLinesCheck = files.getLoggedLinesCheck(writer, path);
         this.gzip = GzipReader.isCompressed(slice.getName())
-                ? new GzipReader(path, slice, payloads, context.gzipPermits, identityUpdater)
+                ? new GzipReader(path, slice, payloads, context.gzipPermits, files.readMemory, identityUpdater)
                 : null;
         this.hasUnverifiableLines = gzip != null && slice.getNextOffset() > slice.getSavedOffset();
         this.path = path;
@@ -108,6 +108,7 @@ final class FileFollower implements PolledSlices.SliceReader {
     @Override
     public void sampleEndOffset() {
         if (gzip != null) {
+            gzip.closeIfContended();
             return;
         }
         try {
@@ -291,7 +292,7 @@ final class FileFollower implements PolledSlices.SliceReader {
             if (version.size() > slice.getNextOffset()) {
                 slice.markEndOffset(time, version.size());
             }
-            ReadResult result = appender.appendBatch(file);
+            ReadResult result = appender.appendBatch(file, files.readMemory);
             if (result == ReadResult.REFUSED) {
                 appender = null;
             }

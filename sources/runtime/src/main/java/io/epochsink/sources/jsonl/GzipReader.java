@@ -6,13 +6,13 @@ import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.AppendResult;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
-import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.zip.CRC32C;
 import java.util.zip.ZipException;
@@ -30,6 +30,9 @@ final class GzipReader {
     private static final int READS_PER_VERIFIED_BATCH = 8;
     private static final int MAX_SMALL_CONTENT_BYTES = 4 << 20;
 
+    /** One byte more shows that a line is over the limit. */
+    private static final int MAX_LINE_BYTES = Payload.MAX_BYTES + 1;
+
     /** A turn lasts at least this multiple of the time that its opening took, which each turn repeats. */
     private static final int TURN_FACTOR = 10;
 
@@ -37,6 +40,7 @@ final class GzipReader {
     private final SliceWriter slice;
     private final LinePayloads payloads;
     private final GzipPermits permits;
+    private final ReadMemory memory;
 
     private final IdentityUpdater identityUpdater;
     private @Nullable OpenStream stream;
@@ -46,7 +50,13 @@ final class GzipReader {
     private long finalLength = -1;
 
     GzipReader(
-            Path path, SliceWriter slice, LinePayloads payloads, GzipPermits permits, IdentityUpdater identityUpdater) {
+            Path path,
+            SliceWriter slice,
+            LinePayloads payloads,
+            GzipPermits permits,
+            ReadMemory memory,
+            IdentityUpdater identityUpdater) {
+        this.memory = memory;
         this.path = path;
         this.slice = slice;
         this.payloads = payloads;
@@ -96,9 +106,20 @@ final class GzipReader {
         }
     }
 
+    /** For a slice whose log is full, which must not keep the process's memory from other jobs. */
+    void closeIfContended() {
+        if (stream != null
+                && System.nanoTime() - stream.turnEndNanos >= 0
+                && (memory.gzipPermits.isContended() || memory.gzipPermits.hasRecentRefusal())) {
+            closeStream();
+        }
+    }
+
     void closeStream() {
         permits.removeWaiter(this);
+        memory.gzipPermits.removeWaiter(this);
         if (stream != null) {
+            stream.clearLine();
             Closeables.closeQuietly(stream.verifiedContent);
             Closeables.closeQuietly(stream.content);
             Closeables.closeQuietly(Channels.newInputStream(stream.file));
@@ -109,14 +130,28 @@ final class GzipReader {
 
     private boolean tryAcquirePermit() {
         hasGeneralPermit = permits.tryAcquireGeneral(this, isLarge);
-        return hasGeneralPermit || (!isLarge && permits.smallFiles.tryAcquire());
+        if (hasGeneralPermit && !memory.gzipPermits.tryAcquireGeneral(this, isLarge)) {
+            permits.releaseGeneral();
+            hasGeneralPermit = false;
+        }
+        if (hasGeneralPermit || isLarge || !permits.smallFiles.tryAcquire()) {
+            return hasGeneralPermit;
+        }
+        if (memory.gzipPermits.smallFiles.tryAcquire()) {
+            return true;
+        }
+        permits.smallFiles.release();
+        memory.gzipPermits.recordRefusal();
+        return false;
     }
 
     private void releasePermit() {
         if (hasGeneralPermit) {
             permits.releaseGeneral();
+            memory.gzipPermits.releaseGeneral();
         } else {
             permits.smallFiles.release();
+            memory.gzipPermits.smallFiles.release();
         }
     }
 
@@ -129,13 +164,14 @@ final class GzipReader {
         final byte[] buffer = new byte[BUFFER_BYTES];
         final CRC32C checksum = new CRC32C();
         /** The bytes from the slice's next offset to {@link #offset}, up to the size limit and without a terminator. */
-        ByteArrayOutputStream line = new ByteArrayOutputStream();
+        byte[] line = new byte[0];
 
+        int lineLength;
         int start;
         int end;
         long offset;
         long decompressedBytes;
-        long turnEndNanos;
+        long turnEndNanos = openNanos + permits.minTurn.toNanos();
         /** The offset at which this stream has started to append. */
         long firstOffset;
 
@@ -158,7 +194,7 @@ final class GzipReader {
             return isPositioned
                     && System.nanoTime() - turnEndNanos >= 0
                     && slice.getNextOffset() > firstOffset
-                    && permits.isContended();
+                    && (permits.isContended() || memory.gzipPermits.isContended());
         }
 
         ReadResult verifyBatch() throws IOException {
@@ -194,20 +230,44 @@ final class GzipReader {
             if (end == 0) {
                 contentLength = offset;
                 // A member that is about to be appended can continue the last line, unless it is a complete object.
-                boolean isFinished =
-                        offset == finalLength || Lines.isCompleteObject(line.toByteArray(), 0, line.size());
+                boolean isFinished = offset == finalLength || Lines.isCompleteObject(line, 0, lineLength);
                 return isFinished && !appendLine() ? ReadResult.REFUSED : ReadResult.CAUGHT_UP;
             }
             while (start < end) {
                 int terminator = Lines.findTerminator(buffer, start, end);
                 int length = (terminator < 0 ? end : terminator) - start;
-                line.write(buffer, start, Math.min(length, Payload.MAX_BYTES + 1 - line.size()));
+                if (!tryExtendLine(Math.min(length, MAX_LINE_BYTES - lineLength))) {
+                    return ReadResult.UNAVAILABLE;
+                }
                 consumeBytes(terminator < 0 ? length : length + 1);
                 if (terminator >= 0 && !appendLine()) {
                     return ReadResult.REFUSED;
                 }
             }
             return ReadResult.MORE_AVAILABLE;
+        }
+
+        /** A line that exceeds the buffer reserves the longest one, so that no stream waits for memory while it holds some. */
+        private boolean tryExtendLine(int length) {
+            int newLength = lineLength + length;
+            if (newLength > line.length) {
+                if (lineLength <= BUFFER_BYTES && newLength > BUFFER_BYTES && !memory.tryReserveLine(MAX_LINE_BYTES)) {
+                    return false;
+                }
+                line = Arrays.copyOf(
+                        line, Math.min(2 * newLength, newLength > BUFFER_BYTES ? MAX_LINE_BYTES : BUFFER_BYTES));
+            }
+            System.arraycopy(buffer, start, line, lineLength, length);
+            lineLength = newLength;
+            return true;
+        }
+
+        void clearLine() {
+            if (lineLength > BUFFER_BYTES) {
+                line = new byte[0];
+                memory.releaseLine(MAX_LINE_BYTES);
+            }
+            lineLength = 0;
         }
 
         private void skipAppendedBytes() throws IOException {
@@ -235,18 +295,17 @@ final class GzipReader {
         }
 
         private boolean appendLine() {
-            byte[] bytes = line.toByteArray();
             long lineOffset = slice.getNextOffset();
             long fingerprint = checksum.getValue() + 1;
-            Payload payload = bytes.length > Payload.MAX_BYTES
-                    ? LinePayloads.rejectLongLine(offset - lineOffset, bytes, bytes.length)
-                    : payloads.createPayload(bytes, 0, bytes.length);
-            AppendResult result = bytes.length <= Payload.MAX_BYTES && Lines.isBlank(bytes, 0, bytes.length)
+            Payload payload = lineLength > Payload.MAX_BYTES
+                    ? LinePayloads.rejectLongLine(offset - lineOffset, line, lineLength)
+                    : payloads.createPayload(line, 0, lineLength);
+            AppendResult result = lineLength <= Payload.MAX_BYTES && Lines.isBlank(line, 0, lineLength)
                     ? slice.tryAdvance(offset, fingerprint)
                     : slice.tryAppend(lineOffset, offset, fingerprint, payload);
             isLineComplete = result != AppendResult.APPENDED;
             if (!isLineComplete) {
-                line = new ByteArrayOutputStream();
+                clearLine();
             }
             return !isLineComplete;
         }

@@ -24,10 +24,13 @@ final class IdentityUpdater {
     private final Writer writer;
     private final SliceWriter slice;
     private final Supplier<List<Slice>> jobSlices;
+    private final IndexCache indexCache;
     private boolean hasVerifiedPosition;
     private Optional<String> requestedIdentity = Optional.empty();
 
-    IdentityUpdater(Path path, Writer writer, SliceWriter slice, Supplier<List<Slice>> jobSlices) {
+    IdentityUpdater(
+            Path path, Writer writer, SliceWriter slice, Supplier<List<Slice>> jobSlices, IndexCache indexCache) {
+        this.indexCache = indexCache;
         this.path = path;
         this.writer = writer;
         this.slice = slice;
@@ -68,13 +71,16 @@ final class IdentityUpdater {
     }
 
     private void checkDistinct() throws IOException {
-        ContentIndex index = new ContentIndex();
-        for (Slice other : jobSlices.get()) {
-            if (!other.getName().equals(slice.getName())) {
-                index.addIfDistinct(path.resolveSibling(other.getName()));
+        List<Slice> slices = jobSlices.get();
+        Optional<Path> original;
+        try (IndexCache.Lease lease = indexCache.leaseIndex(this, slices.size())) {
+            for (Slice other : slices) {
+                if (!other.getName().equals(slice.getName())) {
+                    lease.index.addIfDistinct(path.resolveSibling(other.getName()));
+                }
             }
+            original = lease.index.addIfDistinct(path);
         }
-        Optional<Path> original = index.addIfDistinct(path);
         if (original.isPresent()) {
             throw new SourceException("File " + path + " was replaced by a copy of "
                     + original.get().getFileName());

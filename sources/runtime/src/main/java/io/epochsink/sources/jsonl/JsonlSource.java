@@ -60,7 +60,7 @@ public final class JsonlSource implements Source {
                 payloads,
                 new GzipPermits(MAX_OPEN_GZIP_COUNT, MIN_GZIP_TURN),
                 () -> jobSlices,
-                new CopiedSlices(directory),
+                new CopiedSlices(directory, files.indexCache),
                 files,
                 RateLimiter.create(ContentVerifier.MAX_BYTES_PER_SECOND));
         loop.addTask(this::scanIfDue);
@@ -76,6 +76,12 @@ public final class JsonlSource implements Source {
 
     @Override
     public void onAssigned(Writer writer, Assignment assignment) {
+        followerContext
+                .files()
+                .reserveFiles(
+                        writer,
+                        assignment.slices(),
+                        !assignment.spec().getEventTimeColumn().isEmpty());
         jobSlices = assignment.jobSlices();
         followerContext.copies().setSlices(jobSlices);
         slices.startReaders(
@@ -118,6 +124,8 @@ public final class JsonlSource implements Source {
         isClosed = true;
         discovery.close();
         slices.close();
+        followerContext.files().indexCache.removeIndex(scanner);
+        followerContext.files().indexCache.removeIndex(followerContext.copies());
         if (ownedLoop != null) {
             ownedLoop.stopThreads();
         }

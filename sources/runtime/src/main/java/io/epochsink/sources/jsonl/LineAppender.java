@@ -1,6 +1,7 @@
 package io.epochsink.sources.jsonl;
 
 import io.epochsink.sources.spi.PolledSlices.ReadResult;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.AppendResult;
 import io.epochsink.writer.Payload;
 import io.epochsink.writer.SliceWriter;
@@ -9,10 +10,6 @@ import java.nio.channels.FileChannel;
 
 /** Splits a file into lines and appends them to its slice. A record's offset is the position of its first byte. */
 final class LineAppender {
-    private static final int BUFFER_BYTES = 256 << 10;
-    /** One buffer per polling thread, so that memory does not grow with the number of files. */
-    private static final ThreadLocal<byte[]> BUFFERS = ThreadLocal.withInitial(() -> new byte[BUFFER_BYTES]);
-
     private final SliceWriter slice;
     private final LinePayloads payloads;
     /** The start of the first line that was not appended. */
@@ -31,12 +28,18 @@ final class LineAppender {
     }
 
     /** Appends the lines of up to one buffer. After a refusal or an exception, this appender must not be used again. */
-    ReadResult appendBatch(FileChannel file) throws IOException {
-        byte[] buffer = BUFFERS.get();
-        if (scannedOffset > position.getOffset()) {
-            return continueLongLine(file, buffer);
+    ReadResult appendBatch(FileChannel file, ReadMemory memory) throws IOException {
+        byte[] buffer = memory.acquireBuffer();
+        try {
+            return scannedOffset > position.getOffset()
+                    ? continueLongLine(file, buffer, memory)
+                    : appendLines(file, buffer);
+        } finally {
+            memory.releaseBuffer(buffer);
         }
+    }
 
+    private ReadResult appendLines(FileChannel file, byte[] buffer) throws IOException {
         int length = FileBytes.readInto(file, position.getOffset(), buffer, buffer.length);
         position.checkUnchanged(file);
         int start = 0;
@@ -60,7 +63,7 @@ final class LineAppender {
     }
 
     /** Looks for the end of a line that exceeds the buffer, and holds its bytes only if it is within the size limit. */
-    private ReadResult continueLongLine(FileChannel file, byte[] buffer) throws IOException {
+    private ReadResult continueLongLine(FileChannel file, byte[] buffer, ReadMemory memory) throws IOException {
         int length = FileBytes.readInto(file, scannedOffset, buffer, buffer.length);
         int end = Lines.findTerminator(buffer, 0, length);
         scannedOffset += end < 0 ? length : end;
@@ -74,22 +77,39 @@ final class LineAppender {
             // A producer that recovers from a crash may rewrite its unfinished line, so it is scanned again.
             scannedOffset = offset;
         }
-        if (lineLength <= Payload.MAX_BYTES) {
-            byte[] line = FileBytes.readRange(file, offset, (int) lineLength + 1);
-            position.checkUnchanged(file);
-            int lineEnd = Lines.findTerminator(line, 0, line.length);
-            if (lineEnd < 0) {
-                scannedOffset = offset;
-                return appendUnterminatedLine(line, 0, line.length);
-            }
-            return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
-        }
-        if (end < 0 && !Lines.isCompleteObject(file, offset, nextOffset)) {
+        boolean isOversized = lineLength > Payload.MAX_BYTES;
+        if (isOversized && end < 0 && !Lines.isCompleteObject(file, offset, nextOffset)) {
             return ReadResult.CAUGHT_UP;
         }
+        // An oversized line's prefix is copied into its payload.
+        int reservedBytes = isOversized ? 2 * DeadLetterReason.MAX_REJECTED_PREFIX_BYTES : (int) lineLength + 1;
+        if (!memory.tryReserveLine(reservedBytes)) {
+            position.checkUnchanged(file);
+            return ReadResult.UNAVAILABLE;
+        }
+        try {
+            return isOversized ? rejectLine(file, lineLength, nextOffset) : appendLongLine(file, reservedBytes);
+        } finally {
+            memory.releaseLine(reservedBytes);
+        }
+    }
 
-        Payload payload = LinePayloads.rejectLongLine(
-                lineLength, buffer, FileBytes.readInto(file, offset, buffer, buffer.length));
+    private ReadResult appendLongLine(FileChannel file, int maxLength) throws IOException {
+        byte[] line = new byte[maxLength];
+        int length = FileBytes.readInto(file, position.getOffset(), line, maxLength);
+        position.checkUnchanged(file);
+        int lineEnd = Lines.findTerminator(line, 0, length);
+        if (lineEnd < 0) {
+            scannedOffset = position.getOffset();
+            return appendUnterminatedLine(line, 0, length);
+        }
+        return appendLine(line, 0, lineEnd, lineEnd + 1) ? ReadResult.MORE_AVAILABLE : ReadResult.REFUSED;
+    }
+
+    private ReadResult rejectLine(FileChannel file, long lineLength, long nextOffset) throws IOException {
+        long offset = position.getOffset();
+        byte[] prefix = FileBytes.readRange(file, offset, DeadLetterReason.MAX_REJECTED_PREFIX_BYTES);
+        Payload payload = LinePayloads.rejectLongLine(lineLength, prefix, prefix.length);
         position.skipTo(file, nextOffset);
         boolean isAppended =
                 slice.tryAppend(offset, nextOffset, position.getFingerprint(), payload) == AppendResult.APPENDED;

@@ -37,7 +37,10 @@ final class LoggedLinesCheck {
     }
 
     synchronized void recordPoll(FileVersion version) {
-        polledVersion = version;
+        // The follower holds the earlier instance too.
+        if (!version.equals(polledVersion)) {
+            polledVersion = version;
+        }
         pollNanos = System.nanoTime();
     }
 

@@ -10,6 +10,9 @@ import java.util.zip.CRC32C;
  * content, so any reader can recompute it from at most two blocks.
  */
 final class SuffixChecksum {
+    /** The threads of all jobs can compute a checksum at once. */
+    private static final int MAX_BUFFER_BYTES = 32 << 10;
+
     private final int blockBytes;
     private CRC32C sincePreviousBlock = new CRC32C();
     private CRC32C sinceCurrentBlock = new CRC32C();
@@ -24,8 +27,7 @@ final class SuffixChecksum {
     static SuffixChecksum readChecksum(FileChannel file, long offset, int blockBytes) throws IOException {
         long startOffset = Math.max(0, offset / blockBytes - 1) * blockBytes;
         SuffixChecksum checksum = new SuffixChecksum(blockBytes, startOffset);
-        byte[] bytes = FileBytes.readRange(file, startOffset, (int) (offset - startOffset));
-        checksum.addBytes(bytes, 0, bytes.length);
+        checksum.addRange(file, offset);
         return checksum;
     }
 
@@ -49,12 +51,13 @@ final class SuffixChecksum {
 
     /** Adds the bytes up to {@code endOffset}. Returns false if {@code file} ends before it. */
     boolean addRange(FileChannel file, long endOffset) throws IOException {
+        byte[] buffer = new byte[(int) Math.min(MAX_BUFFER_BYTES, Math.max(0, endOffset - offset))];
         while (offset < endOffset) {
-            byte[] bytes = FileBytes.readRange(file, offset, (int) Math.min(blockBytes, endOffset - offset));
-            if (bytes.length == 0) {
+            int length = FileBytes.readInto(file, offset, buffer, (int) Math.min(buffer.length, endOffset - offset));
+            if (length == 0) {
                 return false;
             }
-            addBytes(bytes, 0, bytes.length);
+            addBytes(buffer, 0, length);
         }
         return true;
     }

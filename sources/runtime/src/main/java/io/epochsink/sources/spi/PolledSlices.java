@@ -75,6 +75,8 @@ public final class PolledSlices implements AutoCloseable {
             }
             tasks.add(task);
         }
+        // A pool replaces its writers.
+        tasksByWriter.values().removeIf(otherTasks -> otherTasks.stream().allMatch(task -> task.isStopped));
         tasksByWriter.put(writer, tasks);
     }
 
@@ -127,7 +129,7 @@ public final class PolledSlices implements AutoCloseable {
     private static final class SliceTask implements PollLoop.Task {
         final Writer writer;
         final SliceWriter slice;
-        final SliceReader reader;
+        volatile SliceReader reader;
         final Lock lock = new ReentrantLock();
         volatile boolean isStopped;
         volatile boolean hasBacklog;
@@ -147,6 +149,8 @@ public final class PolledSlices implements AutoCloseable {
             try {
                 isStopped = true;
                 reader.close();
+                // A paused or failed job keeps its tasks.
+                reader = () -> ReadResult.UNAVAILABLE;
             } finally {
                 lock.unlock();
             }

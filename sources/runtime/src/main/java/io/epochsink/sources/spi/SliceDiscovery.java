@@ -57,8 +57,8 @@ public final class SliceDiscovery {
         }
     }
 
-    /** Limits the prefixes and link targets of one message, with their names. */
-    private static final int MAX_FILE_DATA_BYTES = 4 << 20;
+    /** Limits the prefixes and link targets of one message, with their names. A scan needs none after the one that exceeds it. */
+    public static final int MAX_FILE_DATA_BYTES = 4 << 20;
 
     private static final int MAX_PENDING_LISTING_COUNT = 8;
 

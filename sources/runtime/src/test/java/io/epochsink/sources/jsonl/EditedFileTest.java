@@ -180,7 +180,7 @@ class EditedFileTest extends SourceDirectoryTest {
                         Payload::ofJson,
                         new GzipPermits(1, Duration.ZERO),
                         List::of,
-                        new CopiedSlices(directory),
+                        new CopiedSlices(directory, sourceFiles.indexCache),
                         sourceFiles,
                         RateLimiter.create(Double.MAX_VALUE)));
     }

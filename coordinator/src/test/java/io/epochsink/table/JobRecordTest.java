@@ -1,5 +1,6 @@
 package io.epochsink.table;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import io.epochsink.table.api.TableView;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -250,6 +252,30 @@ class JobRecordTest extends SequencedTableTest {
         fixture.externalCatalog.registerTable(renamed, backup);
 
         assertThat(listLostJobs(renamed.toString())).containsOnlyKeys("earlier");
+    }
+
+    @Test
+    void recordsOfAFormerCatalogCountAfterTheOwnerHasChanged() {
+        saveEpochs(1);
+        node.close();
+        String backup = getMetadata(fixture.loadTable()).metadataFileLocation();
+        committer.commitEpoch(fixture.startJob(committer, TestJob.createSpec("lost")));
+        restoreTable(backup);
+        Map<String, String> properties = new HashMap<>(fixture.properties);
+        properties.compute("uri", (key, uri) -> requireNonNull(uri).replace("127.0.0.1", "localhost"));
+
+        try (IcebergWarehouse moved = IcebergWarehouse.open(properties);
+                TableStore store = moved.openTable(TableFixture.TABLE)) {
+            assertThat(moved.getCatalogId()).isNotEqualTo(fixture.warehouse.getCatalogId());
+            fixture.loadTable()
+                    .updateProperties()
+                    .set(TableVersion.OWNER_CATALOG_PROPERTY, moved.getCatalogId())
+                    .commit();
+            TableView view = store.loadTable().join();
+
+            assertThat(store.readJobRecords(view, true).join().listLostJobs(view))
+                    .containsOnlyKeys("lost");
+        }
     }
 
     @Test

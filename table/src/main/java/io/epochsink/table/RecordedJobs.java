@@ -54,16 +54,22 @@ record RecordedJobs(Collection<JobRecord> records, String catalogId, Set<String>
         return uuidsByJob;
     }
 
-    /** Omits the records of a copy in another catalog. Those of the owner's catalog count, because its address may have changed. */
+    /** Omits the records of a copy in another catalog. */
     List<JobRecord> listOwnRecords(LoadedTable table) {
-        String ownerCatalogId = table.getMetadata().properties().get(TableVersion.OWNER_CATALOG_PROPERTY);
+        Predicate<String> isOwnCatalog = readOwnCatalogs(table, catalogId);
         return records.stream()
                 .filter(record ->
                         record.identity().tableUuid().equals(table.getMetadata().uuid()))
-                .filter(record -> ownerCatalogId == null
-                        || List.of(catalogId, ownerCatalogId)
-                                .contains(record.identity().catalogId()))
+                .filter(record -> isOwnCatalog.test(record.identity().catalogId()))
                 .toList();
+    }
+
+    /** Returns a test of whether {@code table} has been in a catalog, whose address a restore may have changed to {@code catalogId}. */
+    static Predicate<String> readOwnCatalogs(LoadedTable table, String catalogId) {
+        Map<String, String> properties = table.getMetadata().properties();
+        return properties.containsKey(TableVersion.OWNER_CATALOG_PROPERTY)
+                ? TableVersion.listCatalogs(properties, catalogId)::contains
+                : id -> true;
     }
 
     private static boolean followsRetirement(LoadedTable table, JobRecord record) {

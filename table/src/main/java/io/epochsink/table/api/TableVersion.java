@@ -1,11 +1,14 @@
 package io.epochsink.table.api;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +47,10 @@ public record TableVersion(
         long oldestMarkerSequenceNumber) {
     public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
     public static final String OWNER_CATALOG_PROPERTY = "epochsink.owner.catalog";
+
+    /** The ids of the catalogs that have owned the table or committed to it, separated by commas. */
+    public static final String CATALOGS_PROPERTY = "epochsink.catalogs";
+
     public static final String OWNER_TABLE_PROPERTY = "epochsink.owner.table";
     public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
     public static final String SAVED_THROUGH_PROPERTY = "epochsink.table-saved-through";
@@ -99,6 +106,18 @@ public record TableVersion(
                     && Objects.equals(maxSnapshotAge, other.maxSnapshotAge)
                     && Objects.equals(maxReferenceAge, other.maxReferenceAge);
         }
+    }
+
+    /** Returns the ids of the catalogs in which a table with {@code properties} has been, including {@code catalogId}. */
+    public static NavigableSet<String> listCatalogs(Map<String, String> properties, String catalogId) {
+        return Sets.newTreeSet(Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .split(String.join(
+                        ",",
+                        catalogId,
+                        properties.getOrDefault(OWNER_CATALOG_PROPERTY, ""),
+                        properties.getOrDefault(CATALOGS_PROPERTY, ""))));
     }
 
     public static boolean isUpsertEnabled(Map<String, String> properties) {

@@ -85,6 +85,10 @@ final class FileOwnership {
     Map<String, String> planProperties(TableVersion base) {
         TableIdentity own = getIdentity();
         Map<String, String> properties = new HashMap<>(planMetadataDeletion(base));
+        // The job records of a former catalog must still count after the owner has changed.
+        properties.put(
+                TableVersion.CATALOGS_PROPERTY,
+                String.join(",", TableVersion.listCatalogs(base.properties(), own.getCatalogId())));
         findOwner(base)
                 .map(owner -> isSameTable(owner, own) ? own : owner)
                 .ifPresent(owner -> properties.putAll(Map.of(

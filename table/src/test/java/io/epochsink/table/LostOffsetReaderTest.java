@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
@@ -296,29 +297,63 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("parcels")).isEmpty();
     }
 
-    /** Release 0.3.0 registered and recorded no job, and its first ledger entry names no table. */
     @Test
-    void removalOfAWatermarkUnderAnEarlierReleaseLosesNothing() {
-        TestJob job = startJob();
-        CompletedEpoch epoch = job.stageEpoch(3, false);
-        JobState.Builder state = epoch.job().toBuilder();
-        state.getSpecBuilder().clearTable();
-        try (MetadataUploader uploader = new MetadataUploader(fixture.storage)) {
-            committer.commitBatch(
-                    job.toBatch(new EpochWriter(uploader, "").writeEpoch(addSlices(state, epoch, 7), encoded -> {})));
-        }
-        fixture.deleteJobRecords();
+    void removalOfAWatermarkUnderAnEarlierReleaseLosesNothingForAFixedStart() {
+        commitEpochOfRelease3(startJob());
         fixture.loadTable()
                 .updateProperties()
                 .remove("epochsink.watermark.parcels")
-                .remove("epochsink.registered-jobs")
                 .commit();
+        removeEvidenceOfLaterReleases();
         startJob();
         expireHistory();
 
-        List<Long> lostOffsets = readLostOffsets("parcels");
+        assertThat(fixture.warehouse
+                        .readLostOffsets(TableFixture.TABLE, "parcels", SLICES, false)
+                        .join())
+                .isEmpty();
+    }
 
-        assertThat(lostOffsets).isEmpty();
+    @Test
+    void restoreUnderAnEarlierReleaseLosesTheOffsetsOfAMovingStart() {
+        restoreJobOfRelease3();
+
+        assertThat(readLostOffsets("parcels")).containsExactly(1L, 1L);
+    }
+
+    @Test
+    void restoreUnderAnEarlierReleaseHoldsTheTableTimes() {
+        restoreJobOfRelease3();
+
+        JobRecords records =
+                committer.store().readJobRecords(committer.loadTable(), true).join();
+
+        KnownIssue.expectFailure(
+                "A restore of the catalog under release 0.3.0",
+                () -> assertThat(records.listLostJobs(committer.loadTable())).containsOnlyKeys("parcels"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void jobOfTheRollingUpgradeIsLaterThanTheEarlierJobsOfItsName(int earlierJobCount) {
+        for (int index = 0; index < earlierJobCount; index++) {
+            commitEpoch(startJob(), 7);
+            fixture.loadTable()
+                    .updateProperties()
+                    .remove("epochsink.watermark.parcels")
+                    .commit();
+        }
+        fixture.deleteJobRecords();
+        String backup = backUpTable();
+        commitEpoch(startJob(), 500);
+        JobRecords records =
+                committer.store().readJobRecords(committer.loadTable(), true).join();
+        assertThat(records.listLostJobs(committer.loadTable())).isEmpty();
+
+        restoreTable(backup);
+
+        assertThat(records.listLostJobs(committer.loadTable())).containsOnlyKeys("parcels");
+        assertThat(readLostOffsets("parcels")).containsExactly(500L, 500L);
     }
 
     @Test
@@ -441,6 +476,34 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("parcels", ADDED_SLICES)).isEmpty();
         assertThatThrownBy(() -> readLostOffsets("other", ADDED_SLICES))
                 .hasMessageContaining(other.getState().getUuid());
+    }
+
+    private void restoreJobOfRelease3() {
+        fixture.startJob(committer, TestJob.createSpec("other"));
+        String backup = backUpTable();
+        commitEpochOfRelease3(startJob());
+        restoreTable(backup);
+        removeEvidenceOfLaterReleases();
+    }
+
+    /** The first ledger entry of release 0.3.0 names no table. */
+    private void commitEpochOfRelease3(TestJob job) {
+        CompletedEpoch epoch = job.stageEpoch(3, false);
+        JobState.Builder state = epoch.job().toBuilder();
+        state.getSpecBuilder().clearTable();
+        try (MetadataUploader uploader = new MetadataUploader(fixture.storage)) {
+            committer.commitBatch(
+                    job.toBatch(new EpochWriter(uploader, "").writeEpoch(addSlices(state, epoch, 1), encoded -> {})));
+        }
+    }
+
+    /** Release 0.3.0 registered and recorded no job. */
+    private void removeEvidenceOfLaterReleases() {
+        fixture.deleteJobRecords();
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.registered-jobs")
+                .commit();
     }
 
     private static String getLedgerDirectory(TestJob job) {

@@ -3,6 +3,8 @@ package io.epochsink.table.migration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
@@ -27,6 +29,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Derives the job records that a table lacks from its watermarks and ledgers: after an upgrade from 0.4.0, and after a change of
@@ -106,28 +110,65 @@ public final class JobRecordMigration {
                 watermark -> scanWatermark(watermark.getKey(), watermark.getValue()));
         Multimap<String, JobRecord> recordsByJob = ArrayListMultimap.create(Multimaps.index(stored, JobRecord::job));
         Map<String, JobRecord> derived = new TreeMap<>();
-        findings.stream()
-                .sorted(Comparator.comparing(finding ->
-                        startMillisByUuid.getOrDefault(finding.identity().jobUuid(), Long.MAX_VALUE)))
-                .forEachOrdered(finding -> {
-                    Collection<JobRecord> history =
-                            recordsByJob.get(finding.identity().job());
-                    JobRecord record = JobRecordStore.createRecord(history, finding.identity(), finding.event());
-                    history.add(record);
-                    derived.put(finding.legacyLocation().orElseGet(() -> store.getLocation(record)), record);
-                });
+        Map<Boolean, List<Finding>> findingsByPrecedence = findings.stream()
+                .sorted(Comparator.comparing(finding -> getStartMillis(finding.identity())))
+                .collect(Collectors.partitioningBy(finding -> findLaterGeneration(
+                                recordsByJob.get(finding.identity().job()), finding)
+                        .isPresent()));
+        // Each job that precedes a recorded one is numbered from its successor, so the latest of those comes first.
+        for (Finding finding : Iterables.concat(
+                Lists.reverse(findingsByPrecedence.getOrDefault(true, List.of())),
+                findingsByPrecedence.getOrDefault(false, List.of()))) {
+            Collection<JobRecord> history = recordsByJob.get(finding.identity().job());
+            OptionalLong laterGeneration = findLaterGeneration(history, finding);
+            JobRecord record = laterGeneration.isPresent()
+                    ? new JobRecord(laterGeneration.getAsLong() - 1, finding.identity(), finding.event())
+                    : JobRecordStore.createRecord(history, finding.identity(), finding.event());
+            history.add(record);
+            derived.put(finding.legacyLocation().orElseGet(() -> store.getLocation(record)), record);
+        }
         return derived;
     }
 
-    /** A first entry of 0.3.0 names no table, so such a ledger without a watermark counts as that of a removed watermark. */
+    /**
+     * Returns the first generation of the jobs in {@code history} that started after that of {@code finding}, unless that has one.
+     * Such a job was submitted during the rolling upgrade.
+     */
+    private OptionalLong findLaterGeneration(Collection<JobRecord> history, Finding finding) {
+        if (history.stream()
+                .anyMatch(record -> record.jobUuid().equals(finding.identity().jobUuid()))) {
+            return OptionalLong.empty();
+        }
+        return history.stream()
+                .filter(record -> (startMillisByUuid.containsKey(record.jobUuid()) || hasWatermark(record))
+                        && getStartMillis(record.identity()) > getStartMillis(finding.identity()))
+                .mapToLong(JobRecord::generation)
+                .min();
+    }
+
+    /** A job without a first entry has a watermark, and so is the last of its name. */
+    private long getStartMillis(Identity job) {
+        return startMillisByUuid.getOrDefault(job.jobUuid(), Long.MAX_VALUE);
+    }
+
+    private boolean hasWatermark(JobRecord record) {
+        JobWatermark watermark = table.getWatermarks().get(record.job());
+        return watermark != null && watermark.jobUuid().equals(record.jobUuid());
+    }
+
+    /**
+     * A first entry of 0.3.0 names no table, and such a ledger without a watermark is the same after a restore as after the
+     * watermark's removal. Its record has no table UUID, so that it counts like one of an earlier table with this name.
+     */
     private void scanLedger(String jobUuid) {
         String directory = table.getLocations().getLedgerDirectory(jobUuid);
         String tableUuid = table.getMetadata().uuid();
         for (LedgerEntry entry : new Ledger(store.storage(), directory).readAttempts(1)) {
             startMillisByUuid.merge(jobUuid, entry.getClosedAtUnixMs(), Math::min);
-            if (entry.getTable().equals(table.getName()) && !hasSavedEpoch(entry.getJob(), jobUuid)) {
+            boolean isOwn = entry.getTable().equals(table.getName());
+            if ((isOwn || entry.getTable().isEmpty()) && !hasSavedEpoch(entry.getJob(), jobUuid)) {
                 findings.add(new Finding(
-                        new Identity(entry.getJob(), jobUuid, tableUuid, entry.getCatalogId(), directory),
+                        new Identity(entry.getJob(), jobUuid, isOwn ? tableUuid : "", entry.getCatalogId(), directory),
                         new Event(State.MIGRATED, 0, SavedPosition.NONE),
                         Optional.empty()));
             }

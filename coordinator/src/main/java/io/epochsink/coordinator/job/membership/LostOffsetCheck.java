@@ -62,7 +62,7 @@ final class LostOffsetCheck {
         }
         return hasGap
                 ? Optional.of(
-                        "Table %s lacks epochs that this job has read, or that a deleted job has saved, as after a restore of the catalog, and start_from would skip their records. Set start_from: {offsets: {%s}} with job update, and resume this job. If you dropped the table on purpose, set start_from to earliest, a timestamp or any offsets instead. To skip the records after a restore, submit this job under another name, after deleting each record of a deleted job that epochsink audit names"
+                        "Table %s lacks epochs that this job has read, or that a deleted job has saved, as after a restore of the catalog, and start_from would skip their records. Set start_from: {offsets: {%s}} with job update, and resume this job. If you dropped the table or removed the job's watermark on purpose, set start_from to earliest, a timestamp or any offsets instead. To skip the records after a restore, submit this job under another name, after deleting each record of a deleted job that epochsink audit names"
                                 .formatted(
                                         context.getJob().getSpec().getTable(),
                                         String.join(

@@ -10,3 +10,8 @@ It continued from the generator's offsets, so the application would take its own
 **Test.** `AdoptionTest.jobFailsIfTheLedgerHasAnotherSourceType`, and `test_source_type.py`, which failed before the fix.
 
 **Cost.** About 12 bytes in each ledger entry. Earlier releases ignore the field.
+
+**Since 0.6.0.** A model tester ran the unchecked case: an application after a generator of 0.3.0 saved 1,500 of its 2,000 records. Only those two types have unnamed slices, and a generator needs all its
+columns. So an `application` job stops if its last entry has no type and the table has had those columns, until `epochsink.source-type.JOB` confirms the type. To record the type at the upgrade would miss
+a job that was deleted before it, and the entry's input digest is equal for both types. A generator after an application is still not checked: it skips only synthetic events, and every resubmitted generator would stop.
+`ResubmissionTest.applicationNeedsAConfirmationIfItsLedgerMayBeOfAGenerator` failed before that fix.

@@ -125,7 +125,7 @@ public final class RepeatedInput {
                                 job.getSpec(),
                                 other.getSpec().getName(),
                                 SavedRanges.ofRunningJob(other),
-                                FormatVersions.hasVersion(state, 5))
+                                state.getFormatVersion())
                         .stream())
                 .findFirst()
                 .map(error -> update.toBuilder().setFailJob(error).build())
@@ -218,7 +218,9 @@ public final class RepeatedInput {
             Slice saved = savedSlices.get(index);
             long endOffset = checkpoint.getEndOffsets(index);
             long hash = savedHashes.getOrDefault(index, FileIdentities.SHORT_FILE_HASH);
-            if ((hash != FileIdentities.SHORT_FILE_HASH && newHashes.contains(hash) && endOffset > 0)
+            if ((hash != FileIdentities.SHORT_FILE_HASH
+                            && newHashes.contains(hash)
+                            && endOffset > saved.getStartOffset())
                     || findNewSlice(saved)
                             .or(() -> newFiles.flatMap(files -> files.findGzipForm(saved)))
                             .or(() -> findNewFile(Optional.empty(), saved, newHashes))

@@ -17,7 +17,11 @@ import java.util.Optional;
 
 /** The offsets of each slice that a job has saved. */
 public final class SavedRanges {
-    private record OffsetRange(long start, long end) {}
+    private record OffsetRange(long start, long end) {
+        boolean overlaps(OffsetRange other) {
+            return Math.max(start, other.start) < Math.min(end, other.end);
+        }
+    }
 
     private final Map<SliceKey, OffsetRange> ranges = new LinkedHashMap<>();
 
@@ -69,10 +73,9 @@ public final class SavedRanges {
      * Returns why {@code job}, which is submitted again or restored, cannot continue after these ranges: the other job has taken over its
      * input since. Two jobs whose ranges already overlap are meant to share it, or did so under an earlier release.
      *
-     * @param comparesAfterPrefix false for a record that must have the effect that it has in version 4
+     * @param stateVersion a record must have the effect that it has in this version
      */
-    public Optional<String> findSuccessorError(
-            JobSpec job, String otherName, SavedRanges other, boolean comparesAfterPrefix) {
+    public Optional<String> findSuccessorError(JobSpec job, String otherName, SavedRanges other, int stateVersion) {
         Optional<String> error = Optional.empty();
         Map<Long, OffsetRange> otherRangesByHash = new HashMap<>();
         other.ranges.forEach((key, range) -> Optional.ofNullable(other.hashesBySlice.get(key))
@@ -80,8 +83,8 @@ public final class SavedRanges {
         for (Map.Entry<SliceKey, OffsetRange> entry : ranges.entrySet()) {
             OffsetRange own = entry.getValue();
             OffsetRange later = other.ranges.get(entry.getKey());
-            if (later != null && Math.max(own.start, later.start) < Math.min(own.end, later.end)) {
-                if (comparesAfterPrefix
+            if (later != null && own.overlaps(later)) {
+                if (stateVersion >= 5
                         && FileIdentities.differAfterPrefix(
                                 entry.getKey().identity(),
                                 hashesBySlice.getOrDefault(entry.getKey(), 0L),
@@ -90,9 +93,10 @@ public final class SavedRanges {
                 }
                 return Optional.empty();
             }
-            if (later == null && own.end == 0) {
-                // A file starts at offset 0, so the other job would otherwise have stopped, or is meant to repeat it.
-                later = otherRangesByHash.get(hashesBySlice.get(entry.getKey()));
+            if (later == null && (own.end == 0 || stateVersion >= 6)) {
+                // With an overlap, the other job is meant to repeat the file, or it would have stopped.
+                OffsetRange sameFile = otherRangesByHash.get(hashesBySlice.get(entry.getKey()));
+                later = sameFile == null || own.overlaps(sameFile) ? null : sameFile;
             }
             if (later != null && later.end > Math.max(own.end, later.start) && error.isEmpty()) {
                 error = Optional.of(

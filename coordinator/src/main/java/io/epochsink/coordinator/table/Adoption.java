@@ -3,19 +3,24 @@ package io.epochsink.coordinator.table;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.runtime.ExponentialBackoff;
+import io.epochsink.sources.events.EventModel;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Adoption {
     static final ExponentialBackoff BACKOFF = new ExponentialBackoff(Duration.ofMillis(250), Duration.ofSeconds(1));
+
+    /** With a job's name, the table property in which an operator states the source type that its ledger lacks. */
+    private static final String SOURCE_TYPE_PREFIX = "epochsink.source-type.";
 
     private enum Step {
         VALIDATE_TABLE,
@@ -214,6 +222,17 @@ final class Adoption {
                     .formatted(context.table, position.sourceType(), sourceType));
             return;
         }
+        if (mayFollowGenerator(job, view, position)) {
+            failJob(
+                    ("Table %s holds epochs of an earlier job with this name, from a release that stored no source.type, and has the columns"
+                                    + " of a generator. If that job was a generator, delete this one, and submit it under another name. Otherwise"
+                                    + " set the table property %s%s to application, and resume this job")
+                            .formatted(
+                                    context.table,
+                                    SOURCE_TYPE_PREFIX,
+                                    job.getSpec().getName()));
+            return;
+        }
         // The ledger is immutable, so only the table has the result of a reset.
         Checkpoint checkpoint = view.findSourceTime(job.getSpec().getName())
                 .map(sourceTime -> sourceTime.applyTo(position.checkpoint()))
@@ -228,10 +247,43 @@ final class Adoption {
                                         watermark.jobUuid(), job.getCommitted().getEpoch()))
                         .setHasPreviousInput(InputChanges.hasPreviousInput(job, checkpoint))
                         .setLacksTimes(!InputChanges.hasTimes(view, job))
-                        .addAllSlices(position.slices())
+                        .addAllSlices(selectSlices(job, watermark, position))
                         .putAllFirstLinesHashes(position.firstLinesHashes())
                         .setLayout(context.getLayout(view, job)));
         step = Step.RECORD;
+    }
+
+    /**
+     * Another job may have saved the records of a deleted job whose epochs were all rolled back. So when that is submitted again,
+     * its slices start after those records, and every later comparison of the two jobs finds no shared input.
+     */
+    private static List<Slice> selectSlices(JobState job, Watermark watermark, JobPosition position) {
+        if (watermark.mayHaveEpochsOnMain()) {
+            return position.slices();
+        }
+        List<Slice> emptySlices = position.withEmptyRanges().slices();
+        // Other start offsets than those of the state would discard the slices that were discovered since the
+        // watermark.
+        boolean keepsLedgerSlices =
+                job.getAdopted() && Collections.indexOfSubList(job.getSlicesList(), emptySlices) != 0;
+        return keepsLedgerSlices ? position.slices() : emptySlices;
+    }
+
+    /**
+     * Returns whether an application would continue from offsets that may be a generator's. Releases before 0.4.0 stored no source
+     * type. A generator needs its columns and a fixed slice count, and the other sources have named slices.
+     */
+    private static boolean mayFollowGenerator(JobState job, TableView view, JobPosition position) {
+        return !job.getAdopted()
+                && position.checkpoint().getEpoch() > 0
+                && position.sourceType().isEmpty()
+                && job.getSpec().getSource().getType().equals("application")
+                && job.getSpec().getFixedSliceCount() > 0
+                && view.hasHadColumns(Lists.transform(EventModel.COLUMNS, Column::getName))
+                && !"application"
+                        .equals(view.getVersion()
+                                .properties()
+                                .get(SOURCE_TYPE_PREFIX + job.getSpec().getName()));
     }
 
     private CompletableFuture<Void> confirmTerm() {

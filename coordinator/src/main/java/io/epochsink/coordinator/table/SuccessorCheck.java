@@ -3,6 +3,7 @@ package io.epochsink.coordinator.table;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.FileDetails;
+import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.coordinator.state.RepeatedInput;
 import io.epochsink.coordinator.state.SavedRanges;
@@ -94,7 +95,7 @@ final class SuccessorCheck {
         if (unknown.isEmpty() || check.equals(passedChecksByJob.get(name))) {
             return true;
         }
-        if (!compareJob(job, view, Maps.filterKeys(saved, other -> other.equals(name) || unknown.containsKey(other)))) {
+        if (!compareJob(job, view, unknown)) {
             return false;
         }
         if (Comparison.compare(job, view) instanceof Comparison.Consistent consistent) {
@@ -138,26 +139,37 @@ final class SuccessorCheck {
 
     private boolean compareJob(JobState job, TableView view, Map<String, Watermark> watermarks) {
         String name = job.getSpec().getName();
-        if (watermarks.keySet().stream().allMatch(name::equals)
-                || (!watermarks.containsKey(name) && job.getSlicesCount() == 0)) {
+        Optional<Watermark> ownWatermark = view.findWatermark(name).filter(watermark -> watermark.epoch() > 0);
+        Map<String, Watermark> others = Maps.filterKeys(watermarks, other -> !other.equals(name));
+        if (others.isEmpty() || (ownWatermark.isEmpty() && job.getSlicesCount() == 0)) {
             return true;
         }
         Map<String, Entry> entries = new TreeMap<>();
-        watermarks.forEach(
+        others.forEach(
                 (other, watermark) -> pollEntry(other, watermark, view).ifPresent(entry -> entries.put(other, entry)));
-        if (entries.size() < watermarks.size()) {
+        Optional<SavedRanges> saved = ownWatermark.isEmpty()
+                ? Optional.of(new SavedRanges(List.of(), Checkpoint.getDefaultInstance()))
+                : pollOwnRanges(name, ownWatermark.get(), view);
+        if (entries.size() < others.size() || saved.isEmpty()) {
             return false;
         }
-        Entry saved = entries.remove(name);
-        SavedRanges own = (saved == null ? new SavedRanges(List.of(), Checkpoint.getDefaultInstance()) : saved.ranges())
-                .withUnreadSlices(job.getSlicesList());
-        entries.forEach((other, entry) -> own.findSuccessorError(
-                        job.getSpec(), other, entry.ranges(), /* comparesAfterPrefix= */ true)
-                .filter(error -> !entry.position().repeatsInputOf().contains(name))
-                .ifPresent(error -> {
-                    throw new InvalidJobException(error);
-                }));
+        SavedRanges own = saved.get().withUnreadSlices(job.getSlicesList());
+        entries.forEach(
+                (other, entry) -> own.findSuccessorError(job.getSpec(), other, entry.ranges(), FormatVersions.LATEST)
+                        .filter(error -> !entry.position().repeatsInputOf().contains(name))
+                        .ifPresent(error -> {
+                            throw new InvalidJobException(error);
+                        }));
         return true;
+    }
+
+    /** A job whose epochs were all rolled back has saved no record, and still continues after them. */
+    private Optional<SavedRanges> pollOwnRanges(String name, Watermark watermark, TableView view) {
+        return pollEntry(name, watermark, view)
+                .map(entry -> watermark.mayHaveEpochsOnMain()
+                        ? entry
+                        : new Entry(entry.digest(), entry.position().withEmptyRanges()))
+                .map(Entry::ranges);
     }
 
     /** Returns why a read of the ledger has failed; empty if none has. */

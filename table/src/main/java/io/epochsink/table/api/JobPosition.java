@@ -2,6 +2,7 @@ package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -31,5 +32,25 @@ public record JobPosition(
 
     public JobPosition(Checkpoint checkpoint, List<Slice> slices) {
         this(checkpoint, slices, List.of());
+    }
+
+    /** Returns this position with each slice starting where it ends, for a job whose epochs were all rolled back. */
+    public JobPosition withEmptyRanges() {
+        List<Slice> emptySlices = new ArrayList<>(slices);
+        for (int index = 0; index < Math.min(slices.size(), checkpoint.getEndOffsetsCount()); index++) {
+            Slice slice = slices.get(index);
+            if (slice.getStartOffset() < checkpoint.getEndOffsets(index)) {
+                emptySlices.set(
+                        index,
+                        slice.toBuilder()
+                                .setStartOffset(checkpoint.getEndOffsets(index))
+                                .setStartFingerprint(
+                                        index < checkpoint.getEndFingerprintsCount()
+                                                ? checkpoint.getEndFingerprints(index)
+                                                : 0)
+                                .build());
+            }
+        }
+        return new JobPosition(checkpoint, emptySlices, repeatsInputOf, firstLinesHashes, sourceType);
     }
 }

@@ -2,6 +2,7 @@ package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +55,11 @@ public interface TableView {
     /** Returns the names of the optional fields, at any depth and in lower case, that were added since the table had {@code schemaJson}; empty after any other change. */
     default Optional<Set<String>> findAddedNames(String schemaJson) {
         return Optional.empty();
+    }
+
+    /** Returns whether each of {@code names} is or was that of a top-level column. */
+    default boolean hasHadColumns(Collection<String> names) {
+        return false;
     }
 
     /** Returns the job's source time, or empty if the table records none for this job name. */

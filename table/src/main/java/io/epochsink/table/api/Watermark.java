@@ -10,7 +10,7 @@ import io.epochsink.protocol.v1.Checkpoint;
  * @param lastEpochOnMain {@code epoch} if {@code main} descends from the snapshot that added it. After a rollback,
  *     the last epoch that {@code main} is known to hold, which is lower.
  * @param deadLetterCount the dead letters of all epochs up to this one
- * @param mayHaveEpochsOnMain false only if {@code main} is proven to have none of the job's epochs
+ * @param mayHaveEpochsOnMain false only if {@code main} is proven to have none of the job's epochs, also after that was accepted
  */
 public record Watermark(
         String jobUuid,

@@ -16,6 +16,7 @@ import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableVersion;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.ledger.JobRecord;
@@ -195,9 +196,10 @@ final class DeletedJobAuditor {
         }
         long recordCount = 0;
         for (String job : table.getWatermarks().keySet()) {
-            JobPosition position = PositionReader.readIntactPosition(
-                    storage, table.findWatermark(job).orElseThrow());
-            if (position.repeatsInputOf().contains(record.job())
+            Watermark watermark = table.findWatermark(job).orElseThrow();
+            JobPosition position = PositionReader.readIntactPosition(storage, watermark);
+            if (!watermark.mayHaveEpochsOnMain()
+                    || position.repeatsInputOf().contains(record.job())
                     || deleted.repeatsInputOf().contains(job)) {
                 continue;
             }

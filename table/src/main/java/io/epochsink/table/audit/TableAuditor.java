@@ -301,8 +301,9 @@ public final class TableAuditor {
 
     private void auditRepeatedInput(LoadedTable table, ExecutorService executor) {
         RepeatedInputAuditor auditor = new RepeatedInputAuditor();
-        List<JobWatermark> watermarks = table.getWatermarks().values().stream()
-                .filter(watermark -> watermark.epoch() > 0)
+        List<JobWatermark> watermarks = table.getWatermarks().entrySet().stream()
+                .filter(job -> table.findWatermark(job.getKey()).orElseThrow().mayHaveEpochsOnMain())
+                .map(Map.Entry::getValue)
                 .toList();
         try (Prefetcher<JobWatermark, LedgerEntry> entries = new Prefetcher<>(
                 watermarks,

@@ -1,7 +1,10 @@
 package io.epochsink.table.commit;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
+import com.google.common.collect.TreeRangeSet;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
@@ -36,6 +39,7 @@ import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.migration.UnrecordedEarlierJobs;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,6 +79,8 @@ public final class LoadedTable implements TableView {
             Suppliers.memoize(() -> new TableSourceTime(this).hasOmittedProperty())::get;
     private final Supplier<Map<String, List<Watermark>>> removedWatermarks =
             Suppliers.memoize(this::readRemovedWatermarks)::get;
+    private final Supplier<Map<String, RangeSet<Long>>> absentEpochsByUuid =
+            Suppliers.memoize(this::listAbsentEpochs)::get;
     private final Supplier<TableLayout> layout = Suppliers.memoize(this::createLayout)::get;
     private final Supplier<TableLayout> layoutWithDeadLetters =
             Suppliers.memoize(this::createLayoutWithDeadLetters)::get;
@@ -136,7 +142,7 @@ public final class LoadedTable implements TableView {
                         watermark.ledger(),
                         findLastEpochOnMain(job, watermark),
                         watermark.deadLetterCount(),
-                        mayHaveEpochsOnMain(job, watermark)));
+                        mayHaveEpochsOnMain(watermark)));
     }
 
     @Override
@@ -244,6 +250,14 @@ public final class LoadedTable implements TableView {
     public Optional<Set<String>> findAddedNames(String schemaJson) {
         return addedNamesBySchema.computeIfAbsent(
                 schemaJson, json -> SchemaEvolution.findAddedNames(SchemaParser.fromJson(json), metadata.schema()));
+    }
+
+    @Override
+    public boolean hasHadColumns(Collection<String> names) {
+        ColumnHistory columns = ColumnHistory.readFrom(metadata, earlierSchemas);
+        return names.stream()
+                .noneMatch(column ->
+                        columns.listFieldIds(ColumnHistory.ROOT_ID, column).isEmpty());
     }
 
     @Override
@@ -421,10 +435,21 @@ public final class LoadedTable implements TableView {
         }
     }
 
-    private boolean mayHaveEpochsOnMain(String job, JobWatermark watermark) {
-        MissingEpochs range = missingEpochs.get(job);
-        return findLastEpochOnMain(job, watermark) > 0
-                || (range != null && range.evidence() != MissingEpochs.Evidence.EXACT);
+    private boolean mayHaveEpochsOnMain(JobWatermark watermark) {
+        RangeSet<Long> absent = absentEpochsByUuid.get().get(watermark.jobUuid());
+        return watermark.epoch() > 0 && (absent == null || !absent.encloses(Range.closed(1L, watermark.epoch())));
+    }
+
+    /** An acceptance lets a job continue, and does not bring its epochs back. */
+    private Map<String, RangeSet<Long>> listAbsentEpochs() {
+        Map<String, RangeSet<Long>> epochsByUuid = new HashMap<>();
+        Stream.concat(history.listLostEpochs().stream(), listMissingEpochs().stream())
+                .filter(range -> range.evidence() == MissingEpochs.Evidence.EXACT)
+                .forEach(range -> epochsByUuid
+                        .computeIfAbsent(range.jobUuid(), uuid -> TreeRangeSet.create())
+                        .add(Range.closedOpen(
+                                range.firstEpoch(), Math.max(range.firstEpoch(), range.lastEpoch() + 1))));
+        return epochsByUuid;
     }
 
     private long findLastEpochOnMain(String job, JobWatermark watermark) {

@@ -11,3 +11,6 @@ offset 40, and the job submitted again. It ran without a message and `audit` pas
 **Test.** `KafkaTruncationTest.refusesToReadBelowAnAcceptedTruncation` failed before the fix.
 
 **Cost.** A new job with a copy of such a job file also stops, if it starts below the entry. It would read the same duplicates.
+
+**Since 0.6.0.** A model tester showed the remaining case on real processes. The job now stores the acceptance, and so stops without the entry too; see [job requirements](job-requirements.md).
+`ResubmissionTest.jobStopsBelowAnAcceptedTruncationUnlessItsEntryHasTheRestoredOffset` and `truncationOfAJobWithoutAWatermarkCountsUnlessThatWasRemoved` failed before that fix.

@@ -7,3 +7,6 @@
 **Fix.** The runbook repeats schema changes first, and changes of rows only after the jobs have caught up. No program changed: a column that is absent from a table cannot be told from one that was dropped.
 
 **Test.** None in CI. The tester's control adds the column first, and keeps the values.
+
+**Since 0.6.0.** A model tester showed the remaining case on real processes. The job now stores its columns, and stops while the table lacks one; see [job requirements](job-requirements.md).
+`ResubmissionTest.jobThatIgnoresUnknownFieldsNeedsItsColumnsAfterARestore` and `columnThatWasAddedAgainSinceTheBackupIsRequired` failed before that fix.

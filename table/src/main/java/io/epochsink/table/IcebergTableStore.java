@@ -16,6 +16,7 @@ import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.IntentEncoder;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobRecords;
+import io.epochsink.table.api.JobRequirements;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.RequestOptions;
 import io.epochsink.table.api.StorageOutageException;
@@ -209,6 +210,13 @@ final class IcebergTableStore implements TableStore {
                                 table.findSourceTime(job).orElseThrow().generation(),
                                 JobRecord.SavedPosition.NONE)));
         return resources.uploader().trackUpload(table.getMetadata()::uuid, upload);
+    }
+
+    @Override
+    public CompletableFuture<JobRequirements> readRequirements(TableView view, String job) {
+        LoadedTable table = (LoadedTable) view;
+        return calls.submitCall(
+                () -> StoredRequirements.readFrom(client.openJobRecords(table, calls), table, job, catalog.getId()));
     }
 
     @Override

@@ -8,8 +8,10 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.LostReferences;
 import io.epochsink.table.api.RequestLog;
+import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.JobRecord;
+import io.epochsink.table.ledger.JobRequirement;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.ledger.ReplayLedger;
@@ -74,6 +76,24 @@ class StoredFormatFixturesTest {
     void version1DeletedJobIsRead() throws IOException {
         assertThat(JsonProperties.parseValue("", readFixture("deleted-job.json"), DeletedJob.class))
                 .isEqualTo(new DeletedJob("parcels", 3, 20, List.of(), List.of()));
+    }
+
+    @Test
+    void version1JobRequirementsAreRead() throws IOException {
+        assertThat(JsonProperties.parseValue("", readFixture("requirement-columns.json"), JobRequirement.class))
+                .isEqualTo(new JobRequirement(
+                        "job-uuid",
+                        "db.events",
+                        "0123abcd",
+                        List.of(new ColumnHistory.Name(-1, "address", 1), new ColumnHistory.Name(1, "city", 2)),
+                        null));
+        assertThat(JsonProperties.parseValue("", readFixture("requirement-truncation.json"), JobRequirement.class))
+                .isEqualTo(new JobRequirement(
+                        "job-uuid",
+                        "db.events",
+                        "0123abcd",
+                        List.of(),
+                        new JobRequirement.Truncation(new SliceKey("t-0", "topic-id"), 100)));
     }
 
     @Test

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpecParser;
@@ -169,6 +170,12 @@ final class TestJob {
 
     void setLayout(TableLayout layout) {
         state = state.toBuilder().setLayout(layout).build();
+    }
+
+    void changeState(Consumer<JobState.Builder> change) {
+        JobState.Builder next = state.toBuilder();
+        change.accept(next);
+        state = next.build();
     }
 
     /** Discards the epochs after {@code position}. */

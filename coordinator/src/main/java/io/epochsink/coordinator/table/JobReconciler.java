@@ -13,6 +13,7 @@ import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
@@ -39,6 +40,7 @@ final class JobReconciler {
     private final SuccessorCheck successors;
     private JobState job;
     private CommittedFileCheck fileCheck;
+    private RequirementCheck requirementCheck;
     /** Whether the job has had no successor in a view that is known to be current. */
     private boolean isSuccessorRuledOut;
 
@@ -58,6 +60,7 @@ final class JobReconciler {
         this.context = context;
         termVerifier = new TermVerifier(context);
         fileCheck = new CommittedFileCheck(context, job.getSpec().getName());
+        requirementCheck = new RequirementCheck(context, job.getSpec().getName());
         this.job = job;
         refusalNanos = context.loop.getNanoTime();
     }
@@ -73,6 +76,7 @@ final class JobReconciler {
         }
         if (Jobs.isFailed(job) && !Jobs.isFailed(next)) {
             fileCheck = new CommittedFileCheck(context, getName());
+            requirementCheck = new RequirementCheck(context, getName());
         }
         if (Jobs.isFailed(job) || Jobs.isFailed(next)) {
             // After a resume, everything is checked again.
@@ -119,7 +123,7 @@ final class JobReconciler {
         if (awaitsSuccessorCheck) {
             return successors.getError();
         }
-        return adoption == null ? "" : adoption.getError();
+        return adoption == null || adoption.getError().isEmpty() ? requirementCheck.getError() : adoption.getError();
     }
 
     /** It runs for every job of the table whenever one of them changes. */
@@ -232,6 +236,9 @@ final class JobReconciler {
     }
 
     private void planProgress(TableView view, Comparison comparison, CommitPlan plan) {
+        if (!job.getAdopted() || !Jobs.isVerified(job)) {
+            requirementCheck.startDueRead(job, view);
+        }
         if (adoption == null && comparison instanceof Comparison.Consistent consistent) {
             if (awaitsDeadLetterTable()) {
                 return;
@@ -246,6 +253,13 @@ final class JobReconciler {
         // The record of an adoption would also report the table's epochs as saved.
         adoption.advanceState(job, view)
                 .filter(update -> !(comparison instanceof Comparison.Consistent && fileCheck.isPending()))
+                .filter(update -> !update.hasAdoptWatermark()
+                        || requirementCheck.checkJob(
+                                job,
+                                view,
+                                new JobPosition(
+                                        update.getAdoptWatermark().getCheckpoint(),
+                                        update.getAdoptWatermark().getSlicesList())))
                 .ifPresent(update -> addUpdate(plan, update));
         adoption.findSettingsRequest().ifPresent(plan::addLocalRequest);
         if (adoption.needsFence()) {
@@ -271,7 +285,7 @@ final class JobReconciler {
         }
         if (termVerifier.checkFenceNeeded(getName(), view)) {
             plan.requireFence();
-        } else {
+        } else if (requirementCheck.checkJob(job, view, new JobPosition(job.getCommitted(), job.getSlicesList()))) {
             addUpdate(plan, JobUpdate.newBuilder().setVerifyTerm(job.getOwner().getTerm()));
         }
     }

@@ -22,6 +22,7 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
+import io.epochsink.table.api.JobRequirements;
 import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.SequenceNumber;
 import io.epochsink.table.api.TableStore;
@@ -249,6 +250,28 @@ class RestoredJobTest {
         assertThat(getFailure().contains(TAKEOVER_ERROR)).isEqualTo(successorHash == 77);
     }
 
+    /** The two jobs have found the file at different lengths. The other job has saved only what follows this one's offset. */
+    @Test
+    void fileThatAJobContinuesAfterARollbackIsComparedByItsFirstLines() {
+        Slice.Builder file = Slice.newBuilder().setName("a.jsonl");
+        JobState job = saveJob("job", 0, 100).toBuilder()
+                .setSlices(0, file.setIdentity("100:a"))
+                .putFirstLinesHashes(0, 77)
+                .build();
+        JobState successor = saveJob("successor", 100, 200);
+        positionsByUuid.put(
+                successor.getUuid(),
+                new JobPosition(
+                        successor.getCommitted(),
+                        List.of(file.setIdentity("90:b").setStartOffset(100).build()),
+                        List.of(),
+                        Map.of(0, 77L)));
+
+        planJobs(job);
+
+        assertThat(getFailure()).contains(TAKEOVER_ERROR);
+    }
+
     @Test
     void jobWithoutSlicesContinuesBesideADeletedJob() {
         JobState job =
@@ -331,6 +354,7 @@ class RestoredJobTest {
     private CommitContext createContext() {
         TableStore store =
                 Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> switch (method.getName()) {
+                    case "readRequirements" -> completedFuture(JobRequirements.NONE);
                     case "recordActivation" -> completedFuture(null);
                     case "readSavedPosition" ->
                         readError != null

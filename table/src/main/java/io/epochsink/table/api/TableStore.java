@@ -69,6 +69,11 @@ public interface TableStore extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
+    /** Reads what the epochs under the name {@code job} have depended on. {@code view} is of a table that exists. */
+    default CompletableFuture<JobRequirements> readRequirements(TableView view, String job) {
+        return CompletableFuture.completedFuture(JobRequirements.NONE);
+    }
+
     /** Returns whether object storage is known to delay the table's catalog calls. Performs no I/O. */
     default boolean isCatalogDelayedByStorage() {
         return false;

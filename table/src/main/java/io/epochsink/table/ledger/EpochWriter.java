@@ -3,6 +3,7 @@ package io.epochsink.table.ledger;
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.protocol.Limits;
@@ -16,8 +17,11 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.CompletedEpoch;
+import io.epochsink.table.api.SliceKey;
+import io.epochsink.table.metadata.ColumnHistory;
 import io.epochsink.table.metadata.EpochManifestEncoder;
 import io.epochsink.table.metadata.EpochManifestEncoder.EncodedManifest;
 import io.epochsink.table.metadata.MetadataUploader;
@@ -30,6 +34,7 @@ import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
 import io.epochsink.table.v1.LedgerSlice;
 import io.epochsink.table.v1.StoreState;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,10 +55,17 @@ public final class EpochWriter {
     private final Cache<TableLayout, Encoders> encodersByLayout =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
+    /** A requirement is stored again only by another process, or after its eviction. */
+    private final Cache<JobRequirement, Boolean> storedRequirements = CacheBuilder.newBuilder()
+            .maximumSize(4L * Limits.MAX_JOBS)
+            .expireAfterAccess(Duration.ofHours(1))
+            .build();
+
     private record Encoders(
             EpochManifestEncoder data,
             @Nullable EpochManifestEncoder deadLetters,
-            Supplier<ParquetLayout> parquetLayout) {}
+            Supplier<ParquetLayout> parquetLayout,
+            List<ColumnHistory.Name> columns) {}
 
     public EpochWriter(MetadataUploader uploader, String catalogId) {
         this.catalogId = catalogId;
@@ -70,6 +82,9 @@ public final class EpochWriter {
         }
         UploadBatch uploads = uploader.withProperties(epoch.job().getLayout()::getStoragePropertiesList)
                 .openBatch(epoch.extraRequestCount() / countObjects(epoch));
+        List<JobRequirement> requirements = listNewRequirements(epoch, encoders.columns());
+        requirements.forEach(requirement -> uploads.addObject(
+                requirement.getLocation(encoders.data().getLocations(), entry.getJob()), requirement.encodeJson()));
         List<StagedFile> dataFiles = new ArrayList<>(listFiles(epoch, Report::getFilesList));
         dataFiles.addAll(combiner.encodeFiles(epoch, encoders.parquetLayout(), uploads::addObject));
         encodeManifest(epoch, encoders.data(), dataFiles, uploads).ifPresent(entry::setData);
@@ -91,7 +106,35 @@ public final class EpochWriter {
                 .build();
         onEncoded.accept(prepared);
         uploads.awaitUploads();
+        requirements.forEach(requirement -> storedRequirements.put(requirement, true));
         return prepared;
+    }
+
+    /** Returns the requirements of {@code epoch} that this process has not stored. */
+    private List<JobRequirement> listNewRequirements(CompletedEpoch epoch, List<ColumnHistory.Name> columns) {
+        JobState job = epoch.job();
+        String table = job.getSpec().getTable();
+        List<JobRequirement> requirements = new ArrayList<>();
+        if (job.getSpec().getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE) {
+            requirements.add(new JobRequirement(job.getUuid(), table, catalogId, columns, null));
+        }
+        KafkaSourceKeys.readAcceptedTruncations(job.getSpec().getSource()).forEach((name, offset) -> {
+            int index = Iterables.indexOf(
+                    job.getSlicesList(), slice -> slice.getName().equals(name));
+            // An entry above the slice's offset has accepted nothing, and may be a mistake.
+            if (index >= 0
+                    && index < epoch.previous().getEndOffsetsCount()
+                    && offset <= epoch.previous().getEndOffsets(index)) {
+                requirements.add(new JobRequirement(
+                        job.getUuid(),
+                        table,
+                        catalogId,
+                        List.of(),
+                        new JobRequirement.Truncation(SliceKey.of(job.getSlices(index)), offset)));
+            }
+        });
+        requirements.removeIf(requirement -> storedRequirements.getIfPresent(requirement) != null);
+        return requirements;
     }
 
     /** Counts the files of inline rows, the manifests and the ledger entry. */
@@ -194,15 +237,17 @@ public final class EpochWriter {
                 PartitionSpecParser.fromJson(schema, layout.getPartitionSpecJson()));
         Supplier<ParquetLayout> parquetLayout =
                 Suppliers.memoize(() -> new ParquetLayout(schema, layout.getWritePropertiesMap()))::get;
+        List<ColumnHistory.Name> columns = List.copyOf(ColumnHistory.listNames(schema));
         if (layout.getDeadLetterDataLocation().isEmpty()) {
-            return new Encoders(data, null, parquetLayout);
+            return new Encoders(data, null, parquetLayout, columns);
         }
         return new Encoders(
                 data,
                 new EpochManifestEncoder(
                         readLocations(layout, TableLocations.DEAD_LETTER_PROPERTY),
                         PartitionSpec.builderFor(DeadLetterTable.SCHEMA).build()),
-                parquetLayout);
+                parquetLayout,
+                columns);
     }
 
     private static TableLocations readLocations(TableLayout layout, String key) {

@@ -1,0 +1,265 @@
+package io.epochsink.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.SourceSpec;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
+import io.epochsink.sources.events.EventModel;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whether a job that is submitted again continues from its watermark. Each epoch has 3 offsets of each of two slices. */
+class ResubmissionTest extends SimulatedTableTest {
+    private static final String TOPIC_ID = "0123456789abcdefghijkl";
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void jobThatIgnoresUnknownFieldsNeedsItsColumnsAfterARestore(boolean restoresState) {
+        TestJob job = startIgnoringJob();
+        String backup = backUpTable();
+        ClusterState state = TestNode.createState(job);
+        changeSchema(
+                job,
+                schema -> schema.addColumn("note", Types.StringType.get())
+                        .addColumn("address", "zip", Types.StringType.get()));
+        restoreTable(backup);
+        JobState restored = state.getJobsOrThrow(job.getName()).toBuilder()
+                .clearVerifiedTerm()
+                .build();
+        JobState continued = restoresState ? restored : createSubmission(job);
+
+        assertThat(runJob(job, continued).getFailure()).contains("lacks the columns address.zip, note,");
+
+        // In this order, the columns get other ids.
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("address", "zip", Types.StringType.get())
+                .addColumn("note", Types.StringType.get())
+                .commit();
+        assertThat(runJob(job, continued).getFailure()).isEmpty();
+    }
+
+    @Test
+    void columnsThatWereDroppedOrRenamedAreNotRequired() {
+        TestJob job = startIgnoringJob();
+        changeSchema(
+                job,
+                schema -> schema.addColumn("note", Types.StringType.get())
+                        .addColumn("address", "zip", Types.StringType.get()));
+        changeSchema(job, schema -> schema.deleteColumn("note").renameColumn("address", "origin"));
+        changeSchema(job, schema -> schema.deleteColumn("origin"));
+
+        assertThat(submitJob(job).getFailure()).isEmpty();
+    }
+
+    @Test
+    void columnThatWasAddedAgainSinceTheBackupIsRequired() {
+        TestJob job = startIgnoringJob();
+        changeSchema(job, schema -> schema.addColumn("note", Types.StringType.get()));
+        changeSchema(job, schema -> schema.deleteColumn("note"));
+        String backup = backUpTable();
+        changeSchema(job, schema -> schema.addColumn("note", Types.StringType.get()));
+
+        restoreTable(backup);
+
+        assertThat(submitJob(job).getFailure()).contains("lacks the columns note,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, '', false", "true, '', true", "true, 6, true", "true, 2, true", "true, 3, false"})
+    void jobStopsBelowAnAcceptedTruncationUnlessItsEntryHasTheRestoredOffset(
+            boolean restores, String entry, boolean fails) {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "6");
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "");
+        committer.commitEpoch(job);
+        if (restores) {
+            restoreTable(backup);
+        }
+
+        setAcceptedTruncation(job, entry);
+
+        assertThat(submitJob(job).getFailure()).matches(fails ? ".*set accept_truncation: \\{t-0: 3} .*" : "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void truncationOfAJobWithoutAWatermarkCountsUnlessThatWasRemoved(boolean restores) {
+        startKafkaJob("other");
+        String backup = backUpTable();
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "3");
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "");
+
+        if (restores) {
+            restoreTable(backup);
+        } else {
+            fixture.loadTable()
+                    .updateProperties()
+                    .remove("epochsink.watermark.parcels")
+                    .commit();
+        }
+
+        assertThat(submitJob(job).getFailure()).matches(restores ? ".*set accept_truncation: \\{t-0: 0} .*" : "");
+    }
+
+    @Test
+    void acceptedEpochsAreNoSavedInput() {
+        TestJob second = replaceRolledBackJob(startKafkaJob("first"));
+
+        assertThat(fixture.warehouse.readPositions(TableFixture.TABLE, Set.of()).join())
+                .containsOnlyKeys("second");
+        assertTableHolds(second);
+    }
+
+    @Test
+    void rolledBackJobStopsIfItsSuccessorHasPassedIt() {
+        TestJob first = startKafkaJob("first");
+        committer.commitEpoch(replaceRolledBackJob(first));
+
+        assertThat(submitJob(first).getFailure()).contains("job second has taken over");
+    }
+
+    @Test
+    void rolledBackJobThatContinuesStopsItsSuccessor() {
+        TestJob first = startKafkaJob("first");
+        TestJob second = replaceRolledBackJob(first);
+
+        JobState adopted = submitJob(first);
+        assertThat(adopted.getFailure()).isEmpty();
+        first.changeState(state -> state.clearSlices().addAllSlices(adopted.getSlicesList()));
+        committer.commitEpoch(first);
+
+        assertThat(submitJob(second).getFailure()).contains("job first has taken over at offset 3");
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, '', true", "true, application, false", "false, '', false"})
+    void applicationNeedsAConfirmationIfItsLedgerMayBeOfAGenerator(
+            boolean hasGeneratorColumns, String confirmedType, boolean fails) {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        UpdateSchema schema = fixture.loadTable().updateSchema();
+        EventModel.COLUMNS.stream()
+                .skip(hasGeneratorColumns ? 0 : 1)
+                .forEach(column -> schema.addColumn(column.getName(), Types.fromPrimitiveString(column.getType())));
+        schema.commit();
+        fixture.loadTable()
+                .updateProperties()
+                .set("epochsink.source-type.parcels", confirmedType)
+                .commit();
+
+        job.changeState(state -> state.getSpecBuilder().getSourceBuilder().setType("application"));
+
+        assertThat(submitJob(job).getFailure())
+                .matches(fails ? ".*epochsink.source-type.parcels to application.*" : "");
+    }
+
+    /** Rolls back an epoch of {@code first}, saves the same offsets by a second job, and accepts the rollback. */
+    private TestJob replaceRolledBackJob(TestJob first) {
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(first);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        TestJob second = startKafkaJob("second");
+        committer.commitEpoch(second);
+        assertThat(committer.acceptRollback(targetId)).isEmpty();
+        return second;
+    }
+
+    private TestJob startIgnoringJob() {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec("parcels").toBuilder()
+                        .setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE)
+                        .setMaxSnapshotsPerRequest(1)
+                        .build());
+        changeSchema(
+                job,
+                schema -> schema.addColumn(
+                        "address", Types.StructType.of(Types.NestedField.optional(1, "city", Types.StringType.get()))));
+        return job;
+    }
+
+    /** Also commits an epoch under the new schema. */
+    private void changeSchema(TestJob job, Consumer<UpdateSchema> change) {
+        UpdateSchema update = fixture.loadTable().updateSchema();
+        change.accept(update);
+        update.commit();
+        job.updateLayout(committer.loadTable());
+        committer.commitBatch(job.toBatch(job.prepareEmptyEpoch()));
+    }
+
+    private TestJob startKafkaJob(String name) {
+        TestJob job = fixture.startJob(
+                committer,
+                TestJob.createSpec(name).toBuilder().clearFixedSliceCount().build());
+        setAcceptedTruncation(job, "");
+        for (String slice : List.of("t-0", "t-1")) {
+            job.changeState(
+                    state -> state.addSlices(Slice.newBuilder().setName(slice).setIdentity(TOPIC_ID)));
+        }
+        return job;
+    }
+
+    private static void setAcceptedTruncation(TestJob job, String offset) {
+        String entry = offset.isEmpty() ? "" : ", \"accept_truncation\": {\"t-0\": " + offset + "}";
+        job.changeState(state -> state.getSpecBuilder()
+                .setSource(SourceSpec.newBuilder().setType("kafka").setOptionsJson("{\"topic\": \"t\"" + entry + "}")));
+    }
+
+    private JobState submitJob(TestJob job) {
+        return runJob(job, createSubmission(job));
+    }
+
+    private static JobState createSubmission(TestJob job) {
+        return JobState.newBuilder()
+                .setSpec(job.getState().getSpec())
+                .setUuid(UUID.randomUUID().toString())
+                .setOwner(
+                        TestNode.createState(job).getJobsOrThrow(job.getName()).getOwner())
+                .build();
+    }
+
+    /** Runs a committer until the job has failed or may start a round, and returns its state. */
+    private JobState runJob(TestJob job, JobState initial) {
+        ClusterState state = TestNode.createState(job).toBuilder()
+                .putJobs(job.getName(), initial)
+                .build();
+        try (TestNode node = new TestNode(fixture, state)) {
+            TableFixture.waitUntil("the job is failed or verified", () -> {
+                JobState current = node.getState().getJobsOrThrow(job.getName());
+                return !current.getFailure().isEmpty() || (current.getAdopted() && current.getVerifiedTerm() > 0);
+            });
+            return node.getState().getJobsOrThrow(job.getName());
+        }
+    }
+
+    private String backUpTable() {
+        return SequencedTableTest.getMetadata(fixture.loadTable()).metadataFileLocation();
+    }
+
+    private void restoreTable(String metadataLocation) {
+        TableIdentifier identifier = TableIdentifier.parse(TableFixture.TABLE);
+        fixture.externalCatalog.dropTable(identifier, false);
+        fixture.externalCatalog.registerTable(identifier, metadataLocation);
+    }
+}

@@ -1,0 +1,52 @@
+package io.epochsink.table.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.hash.Hashing;
+import io.epochsink.table.api.SliceKey;
+import io.epochsink.table.metadata.ColumnHistory;
+import io.epochsink.table.metadata.JsonProperties;
+import io.epochsink.table.metadata.TableLocations;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable fact without which a job cannot read its records again after a restore of the catalog. It is stored before the
+ * first epoch that depends on it is prepared.
+ *
+ * @param table a registered copy of the table differs in this name or in {@code catalogId}
+ * @param columns those of a job that drops the values of unknown fields, parents first; empty for a truncation
+ */
+public record JobRequirement(
+        String jobUuid,
+        String table,
+        String catalogId,
+        List<ColumnHistory.Name> columns,
+        @Nullable Truncation truncation) {
+    /** An entry of {@code source.accept_truncation}: the slice has other records below {@code offset} than the job has saved. */
+    public record Truncation(SliceKey slice, long offset) {
+        public Truncation {
+            requireNonNull(slice, "slice is missing");
+        }
+    }
+
+    public JobRequirement {
+        requireNonNull(jobUuid, "job_uuid is missing");
+        columns = List.copyOf(columns);
+    }
+
+    public static String getDirectory(TableLocations locations, String job) {
+        return locations.ledger() + "/requirements/" + job + "/";
+    }
+
+    /** The name has the hash of the content, so a repetition stores the same object again. */
+    String getLocation(TableLocations locations, String job) {
+        return getDirectory(locations, job)
+                + Hashing.sha256().hashBytes(encodeJson()).toString().substring(0, 32) + ".json";
+    }
+
+    byte[] encodeJson() {
+        return JsonProperties.formatValue(this).getBytes(UTF_8);
+    }
+}

@@ -352,7 +352,9 @@ class LostOffsetReaderTest extends SimulatedTableTest {
 
         restoreTable(backup);
 
-        assertThat(records.listLostJobs(committer.loadTable())).containsOnlyKeys("parcels");
+        JobRecords restored =
+                committer.store().readJobRecords(committer.loadTable(), true).join();
+        assertThat(restored.listLostJobs(committer.loadTable())).containsOnlyKeys("parcels");
         assertThat(readLostOffsets("parcels")).containsExactly(500L, 500L);
     }
 

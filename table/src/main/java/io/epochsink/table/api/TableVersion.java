@@ -1,7 +1,7 @@
 package io.epochsink.table.api;
 
-import com.google.common.collect.ImmutableSet;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import com.google.common.primitives.Longs;

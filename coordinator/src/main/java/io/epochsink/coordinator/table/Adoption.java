@@ -3,17 +3,14 @@ package io.epochsink.coordinator.table;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
-import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.runtime.ExponentialBackoff;
-import io.epochsink.sources.events.EventModel;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobSourceTime;
@@ -41,6 +38,19 @@ final class Adoption {
 
     /** With a job's name, the table property in which an operator states the source type that its ledger lacks. */
     private static final String SOURCE_TYPE_PREFIX = "epochsink.source-type.";
+
+    /** The columns that a generator of a release before 0.4.0 needed. */
+    private static final List<String> EARLY_GENERATOR_COLUMNS = List.of(
+            "event_id",
+            "job",
+            "slice",
+            "source_offset",
+            "event_time",
+            "event_type",
+            "entity_id",
+            "amount_cents",
+            "distance_km",
+            "payload");
 
     private enum Step {
         VALIDATE_TABLE,
@@ -279,7 +289,7 @@ final class Adoption {
                 && position.sourceType().isEmpty()
                 && job.getSpec().getSource().getType().equals("application")
                 && job.getSpec().getFixedSliceCount() > 0
-                && view.hasHadColumns(Lists.transform(EventModel.COLUMNS, Column::getName))
+                && view.hasHadColumns(EARLY_GENERATOR_COLUMNS)
                 && !"application"
                         .equals(view.getVersion()
                                 .properties()

@@ -11,7 +11,7 @@
 **Cause.** `LostOffsetReader` used a `Slice` without its start offset as a map key. Release 0.5.0 added the start fingerprint to that message, so two jobs' keys for one partition differed.
 The test's slices had no fingerprint.
 
-**Fix.** `SliceKey` has the name and the identity, and replaces three private copies of that record. The review of the reader found four more places where a position stood for the content:
+**Fix.** `SliceKey` has the name and the identity, and replaces two private copies of that record. The review of the reader found four more places where a position stood for the content:
 
 | Before | Now |
 |---|---|

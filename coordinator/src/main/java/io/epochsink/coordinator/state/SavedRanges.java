@@ -7,7 +7,6 @@ import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
-import io.epochsink.table.api.SliceKey;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -17,6 +16,12 @@ import java.util.Optional;
 
 /** The offsets of each slice that a job has saved. */
 public final class SavedRanges {
+    private record SliceKey(String name, String identity) {
+        static SliceKey of(Slice slice) {
+            return new SliceKey(slice.getName(), slice.getIdentity());
+        }
+    }
+
     private record OffsetRange(long start, long end) {
         boolean overlaps(OffsetRange other) {
             return Math.max(start, other.start) < Math.min(end, other.end);

@@ -6,9 +6,10 @@ import pytest
 from pyspark.errors import IllegalArgumentException, StreamingQueryException
 
 from cluster import REPOSITORY
-from harness.records import Producer, start_job
+from harness.conditions import known_issue, wait_for_precondition
+from harness.records import Producer, save_sequences, start_job
 from harness.spark import EVENTS
-from harness.tables import SHORT_HISTORY, pause_and_settle
+from harness.tables import NO_COMPACTION, SHORT_HISTORY, pause_and_settle
 
 
 def run_documented_example(spark, start_id, end_id):
@@ -50,3 +51,14 @@ def test_only_a_new_stream_skips_rows_of_expired_snapshots(cluster, spark, tmp_p
     with pytest.raises(StreamingQueryException, match=r"not an ancestor|the snapshot was expired"):
         count_streamed_rows(spark, tmp_path / "resumed")
     assert count_streamed_rows(spark, tmp_path / "new") < len(sequences)
+
+
+@known_issue()
+def test_new_stream_receives_rows_of_expired_snapshots(cluster, spark, tmp_path):
+    start_job(cluster, epoch_interval="200ms", table_properties=SHORT_HISTORY | NO_COMPACTION)
+    save_sequences(cluster, "a", range(10, 20))
+    cluster.require_epochs("a", 80)
+    wait_for_precondition(lambda: len(cluster.load_table().snapshots()) < 50, "expired snapshots")
+    pause_and_settle(cluster)
+
+    assert count_streamed_rows(spark, tmp_path / "new") == 20

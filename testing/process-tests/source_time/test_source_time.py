@@ -5,7 +5,7 @@ from datetime import datetime
 
 import pytest
 
-from harness.conditions import wait_for_precondition, wait_until
+from harness.conditions import known_issue, wait_for_precondition, wait_until
 from harness.records import (
     FIRST_EVENT_TIME,
     append_records,
@@ -44,6 +44,16 @@ def test_rows_behind_two_fast_clocks_of_three_are_counted(cluster):
     assert cluster.get_status()["late_rows"] == {"row_count": 4, "very_late_row_count": 2}
     assert cluster.read_metric("c0", "job_late_rows") == 4
     assert cluster.read_metric("c0", "job_very_late_rows") == 2
+
+
+@known_issue()
+def test_first_record_of_backfill_does_not_advance_source_time(cluster):
+    save_events(cluster, [time.time() - FIRST_EVENT_TIME])
+    wait_for_source_time(cluster, 0)
+
+    save_sequences(cluster, "a", range(1, 600))
+
+    assert get_table_time(cluster.load_table(), "source-time") < FIRST_EVENT_TIME + 600
 
 
 def test_count_of_rows_behind_the_header_of_a_backfill_survives_a_resubmission(cluster):

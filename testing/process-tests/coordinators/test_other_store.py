@@ -1,0 +1,39 @@
+"""A coordinator whose `s3.endpoint` is not that of the writers and readers."""
+
+import contextlib
+import sqlite3
+
+from pyiceberg.table import StaticTable
+
+from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, known_issue
+from harness.records import append_sequences
+from harness.simulator import CHECKER_ACCESS_KEY, TableSimulator
+
+
+def count_rows_of_jdbc_table(cluster):
+    """Return None if a file of the table is missing in the writers' store."""
+    with contextlib.closing(sqlite3.connect(cluster.directory / "catalog.db", PRECONDITION_TIMEOUT_SECONDS)) as catalog:
+        [location] = catalog.execute(
+            "SELECT metadata_location FROM iceberg_tables WHERE table_name = 'events'"
+        ).fetchone()
+    properties = cluster.simulator.properties | {"s3.access-key-id": CHECKER_ACCESS_KEY, "s3.resolve-region": "false"}
+    with contextlib.suppress(FileNotFoundError):
+        return StaticTable.from_metadata(location, properties).scan().to_arrow().num_rows
+    return None
+
+
+@known_issue()
+def test_saved_rows_of_new_jdbc_table_are_in_the_store_of_the_writers(start_cluster):
+    """Three writer processes send their rows inline, so only the coordinator stores files."""
+    cluster = start_cluster(coordinator_count=0)
+    endpoint = TableSimulator(cluster, "other-sim", cluster.directory / "other.properties").properties["s3.endpoint"]
+    cluster.use_jdbc_catalog("s3://warehouse/tables")
+    cluster.start_coordinators(1, f"--catalog=s3.endpoint={endpoint}", f"--catalog=s3.endpoints={endpoint}")
+    for name in ("w0", "w1", "w2"):
+        cluster.start_writer(name, {"a": 1})
+    append_sequences(cluster, "a", range(20))
+    cluster.submit_job("a", writers=3, min_writers=3)
+
+    status = cluster.wait_for_records("a", 20, PRECONDITION_TIMEOUT_SECONDS)
+
+    assert status["saved_row_count"] == 0 or count_rows_of_jdbc_table(cluster) == 20

@@ -1,0 +1,95 @@
+"""Files that are deleted although a table, a tag or a registered copy is about to need them."""
+
+import contextlib
+
+from harness.conditions import (
+    PRECONDITION_TIMEOUT_SECONDS,
+    check_precondition,
+    known_issue,
+    wait_for_precondition,
+    wait_until,
+)
+from harness.records import append_sequences, save_sequences, start_job
+from harness.tables import FAST_REWRITES, NO_COMPACTION, SHORT_RETENTION, count_rows, match_row_count
+from other_clients.test_other_clients import remove_orphans
+
+RECOVERY_TIMEOUT_SECONDS = 10
+
+
+@contextlib.contextmanager
+def pause_committer_during_request(cluster):
+    """Pause the coordinator once the fault "hold" has its request, so that it sends no other during the block."""
+    cluster.simulator.wait_for_fault("hold")
+    cluster.pause_process("c0")
+    yield
+    cluster.resume_process("c0")
+
+
+def remove_orphans_during_request(cluster, is_applied):
+    with pause_committer_during_request(cluster):
+        file_count = len(cluster.simulator.list_objects())
+        remove_orphans(cluster, min_age_seconds=0)
+        check_precondition(len(cluster.simulator.list_objects()) < file_count, "an unreferenced data file")
+        cluster.simulator.remove_fault("hold")
+        wait_for_precondition(is_applied, "the commit of the held request")
+
+
+@known_issue()
+def test_rewrite_loses_no_row_if_its_output_is_deleted_during_its_commit(cluster):
+    start_job(cluster, idle_epoch_interval="1h", table_properties=NO_COMPACTION | FAST_REWRITES)
+    save_sequences(cluster, "a", range(10, 20))
+    cluster.run_command("job", "pause", "a")
+    cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring='"replace"')
+    cluster.simulator.set_properties({"epochsink.compaction.enabled": "true"})
+
+    remove_orphans_during_request(
+        cluster, lambda: cluster.load_table().current_snapshot().summary.operation.value == "replace"
+    )
+
+    assert wait_until(lambda: count_rows(cluster) == 20, RECOVERY_TIMEOUT_SECONDS)
+
+
+@known_issue()
+def test_table_stays_readable_if_a_staged_file_is_deleted_during_its_commit(cluster):
+    start_job(cluster, idle_epoch_interval="1h", table_properties={"epochsink.maintenance.enabled": "false"})
+    cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring=match_row_count(11))
+    append_sequences(cluster, "a", [10])
+
+    remove_orphans_during_request(cluster, lambda: cluster.read_watermark()["row_count"] == 11)
+
+    assert wait_until(lambda: count_rows(cluster) in (10, 11), RECOVERY_TIMEOUT_SECONDS)
+
+
+@known_issue()
+def test_owner_keeps_files_of_registered_copy(cluster):
+    start_job(cluster, epoch_interval="200ms", table_properties=SHORT_RETENTION)
+    cluster.simulator.register_copy()
+
+    assert not wait_until(lambda: count_rows(cluster, "db.copy") != 10, PRECONDITION_TIMEOUT_SECONDS, 2)
+
+
+@known_issue()
+def test_tag_survives_expiry_request_and_orphan_removal_of_other_engine(cluster):
+    """The job is paused, so the expiry is the only request."""
+    start_job(cluster, epoch_interval="200ms", table_properties=NO_COMPACTION)
+    cluster.require_epochs("a", 10)
+    wait_for_precondition(lambda: "epochsink-history-guard" in cluster.load_table().refs(), "the guard tag")
+    cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring="remove-snapshots")
+    cluster.run_command("job", "pause", "a")
+    cluster.simulator.set_properties({"epochsink.expiry.max-snapshots": "2"})
+
+    def list_missing_tags():
+        return sorted(snapshots.keys() - cluster.load_table().refs().keys())
+
+    with pause_committer_during_request(cluster):
+        snapshots = {f"billed-{each.snapshot_id}": each for each in cluster.load_table().snapshots()}
+        for tag, snapshot in snapshots.items():
+            cluster.simulator.set_reference(tag, snapshot.snapshot_id)
+        cluster.simulator.remove_fault("hold")
+        tag = wait_for_precondition(list_missing_tags, "the removal of a tag by the held request")[0]
+        cluster.simulator.delete_object(snapshots[tag].manifest_list)
+
+    assert wait_until(
+        lambda: tag not in list_missing_tags() and count_rows(cluster, snapshot_id=snapshots[tag].snapshot_id) == 10,
+        RECOVERY_TIMEOUT_SECONDS,
+    )

@@ -1,5 +1,6 @@
 package io.epochsink.table;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Maps;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
@@ -29,6 +30,9 @@ import org.apache.iceberg.catalog.TableIdentifier;
 final class TableCreator {
     private static final Set<Integer> REFUSAL_STATUSES = Set.of(400, 422);
 
+    /** A table's location has its name, and readers end an object's key at these characters. */
+    private static final CharMatcher URI_DELIMITERS = CharMatcher.anyOf("#?");
+
     private final CatalogClient catalog;
     private final Runnable beforeCreation;
 
@@ -44,10 +48,10 @@ final class TableCreator {
     /** Returns the request for the settings that the table lacks. */
     Optional<TableRequest> createOrValidateTables(JobSpec job, ObjectStorage storage) {
         TableDefinition definition = TableDefinition.parse(job);
-        if (job.getTable().contains("#")
+        if (URI_DELIMITERS.matchesAnyOf(job.getTable())
                 && catalog.loadTable(definition.identifier(), null).isEmpty()) {
             throw new InvalidJobException(
-                    "Cannot create table " + job.getTable() + ": Spark cannot read a table whose name has '#'");
+                    "Cannot create table " + job.getTable() + ": Spark cannot read a table whose name has '#' or '?'");
         }
         CatalogTable loaded = loadOrCreateTable(definition);
         loaded.storageConfig().checkApplicable(job.getTable(), storage);

@@ -51,16 +51,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarehouseTest extends SimulatedTableTest {
-    @Test
-    void createsNoTableWhoseNameSparkCannotRead() {
+    @ParameterizedTest
+    @ValueSource(chars = {'#', '?'})
+    void createsNoTableWhoseNameSparkCannotRead(char delimiter) {
         assertThat(fixture.warehouse.createOrValidateTable(TestJob.createSpec("parcels").toBuilder()
-                        .setTable("analytics.events#1")
+                        .setTable("analytics.events" + delimiter + "1")
                         .build()))
                 .failsWithin(TableFixture.TIMEOUT)
                 .withThrowableThat()
-                .withMessageContaining("has '#'");
+                .withMessageContaining("has '#' or '?'");
     }
 
     @Test

@@ -215,7 +215,9 @@ final class S3Storage implements ObjectStorage {
                 requireField(
                         Strings.emptyToNull(page.nextContinuationToken()), "NextContinuationToken", "list", prefix);
             }
-            return page.contents().iterator();
+            // Hadoop's tools and S3 consoles represent a directory by an empty object.
+            return Iterators.filter(
+                    page.contents().iterator(), object -> !object.key().endsWith("/"));
         }));
         return new Iterator<>() {
             @Override

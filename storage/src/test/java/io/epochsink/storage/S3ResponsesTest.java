@@ -81,6 +81,20 @@ class S3ResponsesTest {
         }
     }
 
+    @Test
+    void listingOmitsDirectoryObjects() {
+        String body = "<ListBucketResult><IsTruncated>false</IsTruncated>"
+                + "<Contents><Key>key/</Key><Size>0</Size><LastModified>2026-10-01T00:00:00Z</LastModified></Contents>"
+                + "<Contents><Key>key/a</Key><Size>0</Size><LastModified>2026-10-01T00:00:00Z</LastModified></Contents>"
+                + "</ListBucketResult>";
+        try (ObjectStorage storage = createStorage(Map.of(), request -> new Reply(200, body, false))) {
+            assertThat(storage.listObjects(LOCATION + "/"))
+                    .toIterable()
+                    .map(StoredObject::location)
+                    .containsExactly(LOCATION + "/a");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"0, ''", "1, ''", "2, ''", "2, <html/>"})
     void status200OfAGatewayFailsAMultipartUpload(int failedRequestIndex, String body) {

@@ -110,6 +110,11 @@ final class JobDetailsMerger {
         }
         // The owner may not yet have applied a change that this node has just acknowledged.
         JobStatus.Builder status = reported.get().toBuilder().setTargetWriterCount(replicated.getTargetWriterCount());
+        if (status.getSavedEpoch() == 0) {
+            status.setSavedEpoch(replicated.getSavedEpoch())
+                    .setSavedRowCount(replicated.getSavedRowCount())
+                    .setDeadLetterCount(replicated.getDeadLetterCount());
+        }
         return isStopped ? status.setPhase(replicated.getPhase()) : status;
     }
 

@@ -46,6 +46,14 @@ class JobDetailsMergerTest {
     }
 
     @Test
+    void ownerThatHasNotAppliedTheAdoptionDoesNotHideTheAdoptedEpoch() {
+        LocalStatus.Builder owner = createReport(4, 0, "").toBuilder();
+        owner.getJobsBuilder(0).clearSavedEpoch();
+
+        assertThat(mergeStatus(owner.build()).getSavedEpoch()).isEqualTo(7);
+    }
+
+    @Test
     void namesTheStoreCallWhenAPreparedEpochWaits() {
         assertThat(mergeStatus(createReport(4, 8, "Epoch 8 waits"), BLOCKED_COMMITTER)
                         .getBlockedBy())

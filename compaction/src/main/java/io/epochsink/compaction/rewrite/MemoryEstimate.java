@@ -80,7 +80,8 @@ record MemoryEstimate(
                                                 maxFileBytes,
                                                 Math.max(MAX_MERGED_ROW_GROUP_BYTES, format.getRowGroupBytes())));
         long writeBytes = pageBytes
-                + (format.getBloomFilterBytes() + 2 * rowBytes) * (1 + storedBytes / format.getRowGroupBytes())
+                + (format.getBloomFilterBytes() + 2 * rowBytes)
+                        * Math.min(format.getMaxRowGroupCount(), 1 + storedBytes / format.getRowGroupBytes())
                 + Math.min(decodedBytes, format.getRowGroupBytes())
                 + DICTIONARY_EXPANSION
                         * Math.min(decodedBytes, format.getDictionaryMemoryBytes() / DICTIONARY_EXPANSION)

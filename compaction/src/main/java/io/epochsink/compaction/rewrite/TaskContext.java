@@ -31,17 +31,20 @@ record TaskContext(
         TableLocations locations,
         Schema schema,
         int columnCount,
+        int maxRowGroupCount,
         Map<Integer, PartitionSpec> specs) {
     static TaskContext create(RewriteTask task, ObjectStorage processStorage) {
         ObjectStorage storage = processStorage.withProperties(task.getStoragePropertiesList());
         Schema schema = SchemaParser.fromJson(task.getSchemaJson());
+        int columnCount = OutputFormat.countColumns(schema);
         return new TaskContext(
                 task,
                 storage,
                 new ObjectStorageFileIO(storage),
                 TableLocations.parseJson(TableLocations.LAYOUT_KEY, task.getLocationsJson()),
                 schema,
-                OutputFormat.countColumns(schema),
+                columnCount,
+                OutputFormat.getMaxRowGroupCount(columnCount, task.getWritePropertiesMap()),
                 task.getPartitionSpecsJsonList().stream()
                         .map(json -> PartitionSpecParser.fromJson(schema, json))
                         .collect(Collectors.toMap(PartitionSpec::specId, spec -> spec)));
@@ -50,7 +53,7 @@ record TaskContext(
     TaskContext withSpec(PartitionSpec spec) {
         Map<Integer, PartitionSpec> updated = new HashMap<>(specs);
         updated.put(spec.specId(), spec);
-        return new TaskContext(task, storage, io, locations, schema, columnCount, updated);
+        return new TaskContext(task, storage, io, locations, schema, columnCount, maxRowGroupCount, updated);
     }
 
     PartitionSpec getInputSpec() {
@@ -73,6 +76,6 @@ record TaskContext(
     }
 
     long computeWeightBytes(DataFile file) {
-        return FileGrouper.computeWeightBytes(file, task, OutputFormat.getMaxRowGroupCount(columnCount));
+        return FileGrouper.computeWeightBytes(file, task, maxRowGroupCount);
     }
 }

@@ -67,7 +67,7 @@ class ManifestRewriterTest {
 
     @Test
     void smallFilesWithVeryManyRowGroupsAreFinal() throws IOException {
-        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(DeadLetterTable.SCHEMA));
+        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(DeadLetterTable.SCHEMA), Map.of());
 
         RewriteResult result = rewriteThreeFiles(() -> locations.createFinalFileLocation(1), 1 << 20, limit, limit);
 

@@ -111,8 +111,7 @@ final class FinalFileWriter implements AutoCloseable {
     /** Returns whether the file has reached its size or its number of row groups. */
     boolean isFull() throws IOException {
         double slackBytes = (1 - MIN_ROW_GROUP_FILL) * (double) Math.min(format.getRowGroupBytes(), maxFileBytes);
-        return rowGroupCount >= OutputFormat.getMaxRowGroupCount(columns.size())
-                || maxFileBytes - file.getPos() <= slackBytes;
+        return rowGroupCount >= format.getMaxRowGroupCount() || maxFileBytes - file.getPos() <= slackBytes;
     }
 
     /** Blocks until the file is stored. {@code partition} holds the file's partition. */

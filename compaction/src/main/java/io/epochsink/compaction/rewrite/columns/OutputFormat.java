@@ -26,6 +26,8 @@ public final class OutputFormat {
     /** A writer holds the footer, the page indexes and the Bloom filters of every row group until its file ends. */
     private static final int MAX_COLUMN_CHUNKS_PER_FILE = 32_000;
 
+    private static final long MAX_BLOOM_FILTER_BYTES_PER_FILE = 128 << 20;
+
     private static final int MIN_ROW_GROUP_LIMIT = 4;
     private static final long DEFAULT_ROW_GROUP_BYTES = 32 << 20;
 
@@ -42,6 +44,7 @@ public final class OutputFormat {
     private final List<ParquetColumn> columns;
     private final List<LeafColumn> leafColumns;
     private final long rowGroupBytes;
+    private final int maxRowGroupCount;
 
     public OutputFormat(Schema schema, SortOrder order, Map<String, String> tableProperties) {
         this.schema = schema;
@@ -60,6 +63,7 @@ public final class OutputFormat {
                         tableProperties,
                         TableProperties.PARQUET_ROW_GROUP_SIZE_BYTES,
                         order.isSorted() ? DEFAULT_SORTED_ROW_GROUP_BYTES : DEFAULT_ROW_GROUP_BYTES));
+        maxRowGroupCount = getMaxRowGroupCount(columns.size(), tableProperties);
         properties = new HashMap<>(tableProperties);
         // Iceberg's Java library compares UUIDs as signed and other readers as unsigned, so no bound is safe for both.
         MetricsConfig metrics = getMetricsConfig();
@@ -82,8 +86,23 @@ public final class OutputFormat {
     }
 
     /** Returns after how many row groups a final file is full. */
-    public static int getMaxRowGroupCount(int columnCount) {
-        return Math.max(MIN_ROW_GROUP_LIMIT, MAX_COLUMN_CHUNKS_PER_FILE / columnCount);
+    public static int getMaxRowGroupCount(int columnCount, Map<String, String> properties) {
+        long filterCount = PropertyUtil.propertiesWithPrefix(
+                        properties, TableProperties.PARQUET_BLOOM_FILTER_COLUMN_ENABLED_PREFIX)
+                .values()
+                .stream()
+                .filter(Boolean::parseBoolean)
+                .count();
+        long filterBytes = filterCount == 0 ? 0 : filterCount * ColumnSettings.getMaxBloomFilterBytes(properties);
+        return (int) Math.max(
+                MIN_ROW_GROUP_LIMIT,
+                Math.min(
+                        MAX_COLUMN_CHUNKS_PER_FILE / columnCount,
+                        MAX_BLOOM_FILTER_BYTES_PER_FILE / Math.max(1, filterBytes)));
+    }
+
+    public int getMaxRowGroupCount() {
+        return maxRowGroupCount;
     }
 
     public long getRowGroupBytes() {

@@ -1,14 +1,18 @@
 package io.epochsink.compaction.rewrite.columns;
 
+import static java.util.Objects.requireNonNull;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Ints;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.table.metadata.DamagedFileException;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,10 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StructLike;
@@ -143,7 +151,7 @@ class ColumnRewriterTest {
     @Test
     void fileEndsAtTheLimitOnRowGroups() throws IOException {
         Schema wide = createWideSchema();
-        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(wide));
+        int limit = OutputFormat.getMaxRowGroupCount(OutputFormat.countColumns(wide), Map.of());
         List<StructLike> rows = new RandomRows(random).drawRows(wide, limit + 10);
 
         List<DataFile> outputs = files.rewriteFiles(
@@ -159,6 +167,63 @@ class ColumnRewriterTest {
 
         assertThat(outputs).map(file -> file.splitOffsets().size()).containsExactly(limit, 10);
         assertThat(files.readRows(outputs.subList(1, 2), wide)).isEqualTo(rows.subList(limit, limit + 10));
+    }
+
+    @Test
+    void fileEndsBeforeItsBloomFiltersExceedTheirMemory() throws IOException {
+        List<StructLike> rows = createRows(12, 1);
+        OutputFormat format = createFormat(SCHEMA, createBloomFilterProperties(16 << 20));
+
+        List<DataFile> outputs = files.rewriteFiles(
+                format, List.of(new ColumnRewriter.Input(files.writeFile(FORMAT, rows), new BitSet())), Long.MAX_VALUE);
+
+        assertThat(outputs).map(file -> file.splitOffsets().size()).containsExactly(8, 4);
+        assertThat(files.readRows(outputs, SCHEMA)).isEqualTo(rows);
+    }
+
+    @Test
+    void bloomFiltersCountTowardsTheFileSize() throws IOException {
+        DataFile input = files.writeFile(FORMAT, createRows(12, 1));
+        OutputFormat format = createFormat(SCHEMA, createBloomFilterProperties(1 << 20));
+
+        List<DataFile> outputs =
+                files.rewriteFiles(format, List.of(new ColumnRewriter.Input(input, new BitSet())), 4 << 20);
+
+        KnownIssue.expectFailure(
+                "A table has Bloom filters",
+                () -> assertThat(outputs).map(DataFile::fileSizeInBytes).allMatch(size -> size < 6 << 20));
+    }
+
+    @Test
+    void sortOfRepeatedValuesNeedsThreeTimesItsInputsOnDisk() throws IOException {
+        List<StructLike> distinctRows = createRows(3_000, 200);
+        DataFile input = files.writeFile(
+                FORMAT,
+                random.ints(100_000, 0, distinctRows.size())
+                        .<StructLike>mapToObj(index -> GenericRecord.create(SCHEMA)
+                                .copy("id", 0L, "bytes", distinctRows.get(index).get(1, ByteBuffer.class)))
+                        .toList());
+        OutputFormat format =
+                new OutputFormat(SCHEMA, SortOrder.builderFor(SCHEMA).asc("id").build(), Map.of());
+        AtomicLong temporaryBytes = new AtomicLong();
+        // The output is opened after all runs have been written.
+        Supplier<String> locations = () -> {
+            temporaryBytes.set(sumTemporaryFileBytes());
+            return "file:" + directory.resolve("sorted-f.parquet");
+        };
+
+        try (ColumnRewriter rewriter = new ColumnRewriter(new SlabPool(0), 1 << 20)) {
+            rewriter.rewriteFiles(
+                    List.of(new ColumnRewriter.Input(input, new BitSet())),
+                    format,
+                    new ColumnRewriter.Output(
+                            DataFiles.builder(PartitionSpec.unpartitioned()), locations, Long.MAX_VALUE),
+                    new ColumnRewriter.Resources(files.storage, "table", 1, byteCount -> {}));
+        }
+
+        KnownIssue.expectFailure(
+                "A sorted table has long values",
+                () -> assertThat(temporaryBytes).hasValueLessThanOrEqualTo(3 * input.fileSizeInBytes()));
     }
 
     @Test
@@ -235,6 +300,29 @@ class ColumnRewriterTest {
 
     private static OutputFormat createFormat(Schema schema, Map<String, String> properties) {
         return new OutputFormat(schema, SortOrder.unsorted(), properties);
+    }
+
+    /** Each row gets a row group, with a filter of {@code filterBytes}. */
+    private static Map<String, String> createBloomFilterProperties(int filterBytes) {
+        return Map.of(
+                "write.parquet.row-group-size-bytes", "1",
+                "write.parquet.bloom-filter-enabled.column.id", "true",
+                "write.parquet.bloom-filter-max-bytes", Integer.toString(filterBytes));
+    }
+
+    /** A sort's files have no name, so only the process's descriptors show them. */
+    private static long sumTemporaryFileBytes() {
+        long totalBytes = 0;
+        for (File descriptor : requireNonNull(new File("/proc/self/fd").listFiles())) {
+            try {
+                if (Files.readSymbolicLink(descriptor.toPath()).toString().contains("epochsink-sort-")) {
+                    totalBytes += descriptor.length();
+                }
+            } catch (IOException e) {
+                // The descriptor was closed after the listing.
+            }
+        }
+        return totalBytes;
     }
 
     private static Schema createWideSchema() {

@@ -12,10 +12,10 @@ from harness.simulator import CHECKER_ACCESS_KEY, TableSimulator
 
 def count_rows_of_jdbc_table(cluster):
     """Return None if a file of the table is missing in the writers' store."""
-    with contextlib.closing(sqlite3.connect(cluster.directory / "catalog.db", PRECONDITION_TIMEOUT_SECONDS)) as catalog:
-        [location] = catalog.execute(
-            "SELECT metadata_location FROM iceberg_tables WHERE table_name = 'events'"
-        ).fetchone()
+    connection = sqlite3.connect(cluster.directory / "catalog.db", timeout=PRECONDITION_TIMEOUT_SECONDS)
+    with contextlib.closing(connection):
+        query = "SELECT metadata_location FROM iceberg_tables WHERE table_name = 'events'"
+        [location] = connection.execute(query).fetchone()
     properties = cluster.simulator.properties | {"s3.access-key-id": CHECKER_ACCESS_KEY, "s3.resolve-region": "false"}
     with contextlib.suppress(FileNotFoundError):
         return StaticTable.from_metadata(location, properties).scan().to_arrow().num_rows

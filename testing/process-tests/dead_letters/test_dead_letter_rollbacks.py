@@ -5,7 +5,7 @@ import itertools
 
 from pyiceberg.types import StringType
 
-from harness.conditions import wait_for_precondition, wait_until
+from harness.conditions import known_issue, wait_for_precondition, wait_until
 from harness.records import append_sequences, save_sequences, start_job
 from harness.spark import open_spark, run_sql
 from harness.tables import NO_COMPACTION, add_column, count_rows, require_rows
@@ -88,6 +88,16 @@ def test_replay_saves_dead_letter_that_a_rollback_has_kept(cluster):
     add_column(cluster, "extra", StringType())
     replay = cluster.try_command("job", "replay-dead-letters", "a", "--catalog-properties", cluster.properties_file)
     assert count_rows(cluster) == 11, replay.stdout
+
+
+@known_issue()
+def test_dead_letters_return_after_rollback_past_their_ledger_entries(cluster):
+    """The rolled-back snapshot still has all three dead letters."""
+    cluster.simulator.set_reference("main", publish_and_trim_dead_letters(cluster), DEAD_LETTERS)
+    save_sequences(cluster, "a", range(13, 14), amount="invalid")
+    wait_for_precondition(lambda: (count_rows(cluster, TABLE) or 0) > 1, "a publication after the rollback")
+
+    assert wait_until(lambda: count_rows(cluster, TABLE) == 4, 10)
 
 
 def test_dead_letters_return_after_rollback_to_other_client(cluster):

@@ -8,6 +8,7 @@ from pyiceberg.exceptions import CommitFailedException, NoSuchTableError
 
 from harness.conditions import wait_for_precondition
 
+NO_MAINTENANCE = {"epochsink.maintenance.enabled": "false"}
 NO_COMPACTION = {"epochsink.compaction.enabled": "false", "epochsink.manifest-merge.enabled": "false"}
 FAST_REWRITES = {"epochsink.rewrite.interval-ms": "1000"}
 SHORT_HISTORY = FAST_REWRITES | {"epochsink.expiry.max-snapshots": "30"}

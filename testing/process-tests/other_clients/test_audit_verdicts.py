@@ -4,9 +4,9 @@ import pyarrow
 
 from harness.conditions import check_precondition, known_issue
 from harness.records import create_records, save_sequences, start_job
-from harness.tables import commit_with_retries, count_rows
+from harness.tables import NO_MAINTENANCE, commit_with_retries, count_rows
 
-QUIET_JOB = {"idle_epoch_interval": "1h", "table_properties": {"epochsink.maintenance.enabled": "false"}}
+QUIET_JOB = {"idle_epoch_interval": "1h", "table_properties": NO_MAINTENANCE}
 
 
 def run_audit(cluster, *options):
@@ -47,7 +47,7 @@ def test_expired_append_of_other_client_hides_no_rolled_back_rows(cluster):
 @known_issue()
 def test_audit_notices_last_epoch_that_a_restore_has_removed(cluster):
     """The coordinator's state is lost with the catalog's, and nobody submits the job again."""
-    start_job(cluster, **QUIET_JOB)
+    start_job(cluster, max_snapshots_per_request=8, **QUIET_JOB)
     body = {"name": "events", "metadata-location": cluster.load_table().metadata_location}
     save_sequences(cluster, "a", range(10, 11))
     cluster.kill_process("c0")

@@ -1,6 +1,7 @@
 """Files that are deleted although a table, a tag or a registered copy is about to need them."""
 
 import contextlib
+import itertools
 
 from harness.conditions import (
     PRECONDITION_TIMEOUT_SECONDS,
@@ -10,7 +11,7 @@ from harness.conditions import (
     wait_until,
 )
 from harness.records import append_sequences, save_sequences, start_job
-from harness.tables import FAST_REWRITES, NO_COMPACTION, SHORT_RETENTION, count_rows, match_row_count
+from harness.tables import FAST_REWRITES, NO_COMPACTION, NO_MAINTENANCE, SHORT_RETENTION, count_rows, match_row_count
 from other_clients.test_other_clients import remove_orphans
 
 RECOVERY_TIMEOUT_SECONDS = 10
@@ -51,7 +52,7 @@ def test_rewrite_loses_no_row_if_its_output_is_deleted_during_its_commit(cluster
 
 @known_issue()
 def test_table_stays_readable_if_a_staged_file_is_deleted_during_its_commit(cluster):
-    start_job(cluster, idle_epoch_interval="1h", table_properties={"epochsink.maintenance.enabled": "false"})
+    start_job(cluster, idle_epoch_interval="1h", table_properties=NO_MAINTENANCE)
     cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring=match_row_count(11))
     append_sequences(cluster, "a", [10])
 
@@ -70,13 +71,27 @@ def test_owner_keeps_files_of_registered_copy(cluster):
 
 @known_issue()
 def test_tag_survives_expiry_request_and_orphan_removal_of_other_engine(cluster):
-    """The job is paused, so the expiry is the only request."""
-    start_job(cluster, epoch_interval="200ms", table_properties=NO_COMPACTION)
-    cluster.require_epochs("a", 10)
-    wait_for_precondition(lambda: "epochsink-history-guard" in cluster.load_table().refs(), "the guard tag")
+    """The job has no idle epochs, so no other request is in flight."""
+    start_job(cluster, idle_epoch_interval="1h", table_properties=NO_COMPACTION)
+    for sequence in range(10, 16):
+        save_sequences(cluster, "a", range(sequence, sequence + 1))
     cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring="remove-snapshots")
-    cluster.run_command("job", "pause", "a")
     cluster.simulator.set_properties({"epochsink.expiry.max-snapshots": "2"})
+    sequences = itertools.count(16)
+
+    def is_expiry_held():
+        """The committer can learn of the property only from the reply to an epoch's request."""
+        row_count = next(sequences) + 1
+        append_sequences(cluster, "a", [row_count - 1])
+        wait_for_precondition(
+            lambda: (
+                cluster.simulator.count_fault_matches("hold") or cluster.get_status()["saved_row_count"] == row_count
+            ),
+            "a held or saved epoch",
+        )
+        return cluster.simulator.count_fault_matches("hold")
+
+    wait_for_precondition(is_expiry_held, "a request that expires snapshots")
 
     def list_missing_tags():
         return sorted(snapshots.keys() - cluster.load_table().refs().keys())
@@ -90,6 +105,9 @@ def test_tag_survives_expiry_request_and_orphan_removal_of_other_engine(cluster)
         cluster.simulator.delete_object(snapshots[tag].manifest_list)
 
     assert wait_until(
-        lambda: tag not in list_missing_tags() and count_rows(cluster, snapshot_id=snapshots[tag].snapshot_id) == 10,
+        lambda: (
+            tag not in list_missing_tags()
+            and count_rows(cluster, snapshot_id=cluster.load_table().refs()[tag].snapshot_id)
+        ),
         RECOVERY_TIMEOUT_SECONDS,
     )

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Streams;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.metadata.Summaries;
 import java.util.List;
@@ -82,6 +83,43 @@ class ClientMarkersTest extends SimulatedTableTest {
         committer.commitFence();
 
         assertThat(fixture.loadTable().currentSnapshot().summary()).doesNotContainKey(QUERY_ID);
+    }
+
+    /** Nessie shows only the head of {@code main}, so the second stream's commit hides the marker of the first. */
+    @Test
+    void twoStreamsFindTheirBatchesIfTheCatalogShowsNoHistory() {
+        commitExternally(Map.of(QUERY_ID, "a", EPOCH_ID, "1"));
+        committer.commitFence();
+        commitExternally(Map.of(QUERY_ID, "b", EPOCH_ID, "7"));
+        fixture.loadTable()
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(1)
+                .commit();
+        assertThat(fixture.loadTable().snapshots()).hasSize(1);
+
+        committer.commitFence();
+        committer.commitFence();
+
+        assertThat(findValue(QUERY_ID, "b", EPOCH_ID)).contains("7");
+        KnownIssue.expectFailure(
+                "Two Spark streams",
+                () -> assertThat(findValue(QUERY_ID, "a", EPOCH_ID)).contains("1"));
+    }
+
+    /** Release 0.3.0 expired its snapshots after that of the stream, and copied no marker. */
+    @Test
+    void streamFindsItsBatchBehindAGapThatPrecedesTheCopies() {
+        commitExternally(Map.of(QUERY_ID, "a", EPOCH_ID, "1"));
+        long expiredId = commitExternally(Map.of());
+        commitExternally(Map.of());
+        fixture.loadTable().expireSnapshots().expireSnapshotId(expiredId).commit();
+
+        committer.commitFence();
+
+        KnownIssue.expectFailure(
+                "Two Spark streams",
+                () -> assertThat(findValue(QUERY_ID, "a", EPOCH_ID)).contains("1"));
     }
 
     /** Nessie shows only the head of {@code main}. */

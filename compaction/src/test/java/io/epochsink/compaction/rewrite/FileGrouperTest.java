@@ -2,6 +2,7 @@ package io.epochsink.compaction.rewrite;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.VerifiedManifest;
@@ -42,6 +43,15 @@ class FileGrouperTest {
     void packsNeighboursUpToTheTargetSize() {
         assertThat(groupSizes(200_000, 200_001, 200_002, 200_003, 200_004))
                 .containsExactly(List.of(200_000L, 200_001L), List.of(200_002L, 200_003L));
+    }
+
+    /** The files are in the order of their epochs, and the output of a group has its rows in one sequence. */
+    @Test
+    void groupSkipsNoFileThatIsRewrittenLater() {
+        List<List<Long>> groups = groupSizes(10, 300_000, 20);
+
+        KnownIssue.expectFailure(
+                "Epochs have uneven sizes", () -> assertThat(groups).doesNotContain(List.of(10L, 20L)));
     }
 
     @Test

@@ -8,10 +8,14 @@ import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.job.context.JobHistory;
 import io.epochsink.coordinator.job.context.JobObserver;
 import io.epochsink.coordinator.job.context.JobSettings;
+import io.epochsink.knownissues.KnownIssue;
+import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.BacklogStatus;
+import io.epochsink.protocol.v1.EpochLimit;
 import io.epochsink.protocol.v1.EpochTimeline;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
+import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.SourceCoverage;
@@ -41,6 +45,35 @@ class StallStatusTest {
         state.getCommittedBuilder().getCompletenessBuilder().setSavedThroughUnixMs(job.loop.getUnixMillis() - 35_000);
 
         assertThat(readStatusOfNewOwner(state).getFreshnessMs()).isEqualTo(35_000);
+    }
+
+    /** A limit shortens both epochs, so records that were read before the first one closed can still be unsaved. */
+    @Test
+    void freshnessCoversTheBacklogInAWritersLog() {
+        long firstCloseMillis = job.loop.getUnixMillis();
+        for (int epoch = 1; epoch <= 2; epoch++) {
+            for (TestJob.WriterProcess process : List.of(job.first, job.second)) {
+                Report.Builder report = process.createReport().setEpoch(epoch).setLimit(EpochLimit.EPOCH_LIMIT_BYTES);
+                int memberIndex = process == job.first ? 0 : 1;
+                report.getFilesBuilder(0)
+                        .setName(new StagedFileNames(report.getRound(), epoch, memberIndex).createName(7));
+                for (SliceRange.Builder range : report.getRangesBuilderList()) {
+                    range.setStartOffset(15L * (epoch - 1)).setEndOffset(15L * epoch);
+                }
+                process.sendReport(report);
+            }
+            job.changeJob(state ->
+                    state.setCommitted(state.getPrepared(0).getCheckpoint()).clearPrepared());
+            job.loop.advance(Duration.ofSeconds(1));
+        }
+
+        JobStatus status = job.coordinator.getStatus();
+
+        assertThat(status.getSavedEpoch()).isEqualTo(2);
+        KnownIssue.expectFailure(
+                "A job has a backlog in its writers' logs",
+                () -> assertThat(status.getFreshnessMs())
+                        .isGreaterThanOrEqualTo(job.loop.getUnixMillis() - firstCloseMillis));
     }
 
     @Test

@@ -8,6 +8,7 @@ import static io.epochsink.writer.log.LogFixture.readRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.WriterAssignment;
 import io.epochsink.testing.ManualEventLoop;
 import io.epochsink.writer.staging.RecordEncoding;
@@ -166,6 +167,23 @@ class LogSpillerTest {
                 checkLogs();
             }
         }
+    }
+
+    @Test
+    void logOfADeletedJobOnAFullDiskLeavesMemoryForAnotherLog() throws IOException {
+        disk.capacityBytes = 0;
+        LogFixture deleted = openLog(disk);
+        appendUntil(deleted.rewind(Map.of(0, 0L)).appenders().get(0), Long.MAX_VALUE);
+        deleted.log.revokeAppenders();
+        for (int index = 0; index < 10; index++) {
+            checkLogs();
+        }
+
+        appendUntil(appender, Long.MAX_VALUE);
+
+        KnownIssue.expectFailure(
+                "A log disk is full or hung",
+                () -> assertThat(fixture.log.getStatistics().bytes()).isGreaterThan(MEMORY_BYTES / 4));
     }
 
     @Test

@@ -1,0 +1,56 @@
+"""Snapshots of another client that lack rows which their totals count."""
+
+import random
+import time
+
+from pyiceberg.manifest import write_manifest_list
+
+from harness.conditions import check_precondition, known_issue, wait_for_precondition
+from harness.records import append_sequences, save_sequences, start_job
+from harness.tables import NO_MAINTENANCE, count_rows
+
+
+def commit_incomplete_snapshot(cluster):
+    """Commit a snapshot with the totals of its parent, but without its newest manifest. Return its id."""
+    table, snapshot_id = cluster.load_table(), random.getrandbits(62)
+    head, sequence_number = table.current_snapshot(), table.metadata.last_sequence_number + 1
+    location = f"{table.location()}/metadata/snap-{snapshot_id}-1-other.avro"
+    output = table.io.new_output(location)
+    with write_manifest_list(2, output, snapshot_id, head.snapshot_id, sequence_number, "null") as writer:
+        writer.add_manifests(sorted(head.manifests(table.io), key=lambda manifest: manifest.sequence_number)[:-1])
+    totals = {key: value for key, value in head.summary.additional_properties.items() if key.startswith("total-")}
+    snapshot = {
+        "snapshot-id": snapshot_id,
+        "parent-snapshot-id": head.snapshot_id,
+        "sequence-number": sequence_number,
+        "schema-id": 0,
+        "timestamp-ms": int(time.time() * 1000),
+        "manifest-list": location,
+        "summary": {"operation": "overwrite", **totals},
+    }
+    cluster.simulator.update_table(
+        {"action": "add-snapshot", "snapshot": snapshot},
+        {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": snapshot_id},
+    )
+    return snapshot_id
+
+
+@known_issue()
+def test_acceptance_of_one_snapshot_does_not_hide_an_earlier_one(cluster):
+    start_job(cluster, idle_epoch_interval="1h", table_properties=NO_MAINTENANCE)
+    for sequence in (10, 11):
+        save_sequences(cluster, "a", range(sequence, sequence + 1))
+    first_id, second_id = commit_incomplete_snapshot(cluster), commit_incomplete_snapshot(cluster)
+    check_precondition(count_rows(cluster) == 10, "two missing rows")
+    append_sequences(cluster, "a", [12])
+    remedy = f"accept-snapshot db.events {second_id}"
+    wait_for_precondition(lambda: remedy in cluster.get_status()["blocked_by"], "a blocked table")
+
+    cluster.run_command("table", *remedy.split())
+
+    def read_outcome():
+        status = cluster.get_status()
+        is_named = f"accept-snapshot db.events {first_id}" in status["blocked_by"]
+        return (is_named or status["saved_row_count"] == 13) and status
+
+    assert wait_for_precondition(read_outcome, "a saved row or a second stop")["saved_row_count"] == 12

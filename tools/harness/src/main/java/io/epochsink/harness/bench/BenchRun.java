@@ -1,7 +1,10 @@
 package io.epochsink.harness.bench;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
+import io.epochsink.admin.AdminException;
 import io.epochsink.harness.check.ReadingCheck.HealthyStatus;
 import io.epochsink.harness.check.Violation;
 import io.epochsink.harness.cluster.ClusterPlanner;
@@ -11,6 +14,7 @@ import io.epochsink.harness.cluster.Role;
 import io.epochsink.harness.fault.FaultContext;
 import io.epochsink.harness.fault.FaultInjector;
 import io.epochsink.harness.history.CommitCall;
+import io.epochsink.harness.load.JobLoad;
 import io.epochsink.harness.load.JsonlFiles;
 import io.epochsink.harness.load.OffsetHistory;
 import io.epochsink.harness.load.RunPlan;
@@ -41,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a scenario on a local cluster: start, load with faults, drain, and check. */
 public final class BenchRun {
+    private static final Duration DISCOVERY_TIMEOUT = Duration.ofMinutes(2);
     /** Lets the last Saved reach every writer's history. */
     private static final Duration NOTIFICATION_DELAY = Duration.ofSeconds(1);
 
@@ -103,16 +108,19 @@ public final class BenchRun {
     }
 
     private Recording recordRun(Duration progressInterval) {
-        CompletableFuture<Void> producers = CompletableFuture.allOf(
-                bench.findKafka()
-                        .map(kafka -> kafka.getTopics()
-                                .startProducers(plan.createJobLoads(Scenario.Source.KAFKA), offsetHistory))
-                        .orElse(CompletableFuture.completedFuture(null)),
-                jsonlFiles.startProducers(plan.createJobLoads(Scenario.Source.JSONL), offsetHistory));
+        CompletableFuture<Void> kafkaProducers = bench.findKafka()
+                .map(kafka ->
+                        kafka.getTopics().startProducers(plan.createJobLoads(Scenario.Source.KAFKA), offsetHistory))
+                .orElse(CompletableFuture.completedFuture(null));
+        List<JobLoad> fileLoads = plan.createJobLoads(Scenario.Source.JSONL);
+        jsonlFiles.createFiles(fileLoads);
         var isDrained = new AtomicBoolean();
         CompletableFuture<CpuTimeline> cpuTimeline =
                 Threads.startCall("cpu-sampler", () -> CpuTimeline.recordTimeline(this::listProcesses, isDrained::get));
         startJobs();
+        fileLoads.forEach(this::waitForSlices);
+        CompletableFuture<Void> producers =
+                CompletableFuture.allOf(kafkaProducers, jsonlFiles.startProducers(fileLoads, offsetHistory));
         List<TableWatcher> watchers = TableWatcher.createWatchers(access, plan);
         watchers.forEach(TableWatcher::startReaders);
         var injector = new FaultInjector(new FaultContext(
@@ -189,6 +197,23 @@ public final class BenchRun {
                 WallClock.getMicros() <= plan.getLoadStartMicros()
                         ? "aligned"
                         : "aligned after the start of the load, which counts against freshness; raise start_delay");
+    }
+
+    private void waitForSlices(JobLoad load) {
+        checkState(
+                WallClock.waitUntil(DISCOVERY_TIMEOUT, Duration.ofMillis(100), () -> hasAllSlices(load)),
+                "Job %s has not discovered its %s files within %s",
+                load.name(),
+                load.getSliceCount(),
+                DISCOVERY_TIMEOUT);
+    }
+
+    private boolean hasAllSlices(JobLoad load) {
+        try {
+            return bench.getAdmin().getJob(load.name()).getStatus().getSliceCount() == load.getSliceCount();
+        } catch (AdminException e) {
+            return false;
+        }
     }
 
     /**

@@ -49,18 +49,21 @@ public record JsonlFiles(Path directory) {
         return copy;
     }
 
-    /**
-     * Writes the first event of every slice at once, so that a job discovers its files in the order of their names, and
-     * then appends each other event when it is due. The future completes once the files have all events.
-     */
-    public CompletableFuture<Void> startProducers(List<JobLoad> loads, OffsetHistory history) {
-
+    /** Writes the first event of every slice. A job orders new files by size, and then by name, so it numbers these as the slices. */
+    public void createFiles(List<JobLoad> loads) {
         for (JobLoad load : loads) {
             for (int slice = 0; slice < load.getSliceCount(); slice++) {
                 checkArgument(load.countEvents(slice) > 0, "load.source is jsonl, but slice %s has no event", slice);
                 appendEvents(load, slice, 0, 1);
             }
         }
+    }
+
+    /**
+     * Appends each other event when it is due. The jobs must already have the files of {@link #createFiles} as slices. The future
+     * completes once the files have all events.
+     */
+    public CompletableFuture<Void> startProducers(List<JobLoad> loads, OffsetHistory history) {
         return CompletableFuture.allOf(loads.stream()
                 .map(load -> Threads.startTask("producer-" + load.name(), () -> produceEvents(load, history)))
                 .toArray(CompletableFuture[]::new));

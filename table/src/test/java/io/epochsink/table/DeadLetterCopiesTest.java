@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
@@ -189,6 +190,23 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
         fixture.storage.deleteObjects(List.of(firstEntry));
         publisher.commitBatch(new CommitIntent.DeadLetters(List.of(removed)));
         assertThat(readEpochs()).containsExactly(3L, 3L);
+    }
+
+    @Test
+    void rolledBackDeadLettersReturnAfterTheDeletionOfTheirStagedFiles() {
+        publishParts(1);
+        long targetId = fixture.loadDeadLetterTable().currentSnapshot().snapshotId();
+        saveDeadLetters();
+        publishParts(1);
+        fixture.storage.deleteObjects(
+                fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()));
+        fixture.loadDeadLetterTable().manageSnapshots().rollbackTo(targetId).commit();
+
+        publishParts(1);
+
+        KnownIssue.expectFailure(
+                "The dead-letter table is rolled back after the staged files have expired",
+                () -> assertThat(readEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L));
     }
 
     @Test

@@ -22,4 +22,5 @@ def test_denied_objects_of_deleted_job_stop_no_other_job(cluster):
     cluster.wait_for_ready_nodes()
     append_sequences(cluster, "a", range(10, 20))
 
-    assert cluster.wait_for_records("a", 20, 3 * P9_LIMIT_SECONDS)["saved_row_count"] == 20
+    status = cluster.wait_for_records("a", 20, 3 * P9_LIMIT_SECONDS)
+    assert status["saved_row_count"] == 20, status["blocked_by"]

@@ -7,4 +7,4 @@
 
 **Fix.** The pages print the complete commands.
 
-**Test.** `administration/test_manual.py` takes both from the pages and runs them. It failed before the fix.
+**Test.** `administration/test_manual.py` takes both from the pages and runs them. The tester's own scripts showed both failures.

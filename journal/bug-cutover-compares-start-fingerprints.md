@@ -18,7 +18,7 @@ The test's slices had no fingerprint.
 | A deleted job had lost records if its record's epoch was above the watermark's. After a resubmission, empty epochs passed that number. | The record's offsets are compared. |
 | One later offset of any job covered the whole lost range. | The rest of the range stays lost. |
 | A job with `repeats_input_of` covered it too, although it saves rows of its own. | It covers nothing. |
-| The offsets came only from the ledger, which orphan removal deletes. | The record has them too. They stop counting when a later watermark of that name is removed. |
+| The offsets came only from the ledger, which orphan removal deletes. | The record has them too. |
 
 A job's unreadable last entry counted as "nothing saved", which proposed offsets that double rows. The reader now falls back to the job's record, and otherwise waits, but only for that job's slices.
 The proposal also lists every new partition, because `start_from.offsets` refuses an incomplete list.

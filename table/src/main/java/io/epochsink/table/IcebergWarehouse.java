@@ -283,8 +283,9 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
-            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
-        OffsetSearch search = new OffsetSearch(table, job, slices);
+            JobSpec job, Set<SliceKey> slices, boolean includesEarlierTable) {
+        String table = job.getTable();
+        OffsetSearch search = new OffsetSearch(table, job.getName(), slices);
         BranchEndReader branchEnds = Objects.requireNonNullElseGet(
                 failedSearches.asMap().remove(search), () -> new BranchEndReader(calls, slices));
         AtomicBoolean isFinished = new AtomicBoolean();
@@ -300,8 +301,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                                     .readRecords()
                                     .values(),
                             catalog.getId());
-                    return new LostOffsetReader(store, view, slices, branchEnds, isFinished::get)
-                            .readLostOffsets(jobs, job, includesEarlierTable);
+                    return new LostOffsetReader(store, view, jobs, slices, branchEnds, isFinished::get)
+                            .readLostOffsets(job, includesEarlierTable);
                 })
                 .whenComplete((offsets, error) -> {
                     isFinished.set(true);

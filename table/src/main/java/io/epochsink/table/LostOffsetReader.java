@@ -1,6 +1,8 @@
 package io.epochsink.table;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.StorageErrors;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.SliceKey;
@@ -10,8 +12,8 @@ import io.epochsink.table.ledger.JobRecord;
 import io.epochsink.table.ledger.JobRecord.SavedPosition;
 import io.epochsink.table.ledger.JobRecordStore;
 import io.epochsink.table.ledger.Ledger;
+import io.epochsink.table.ledger.RemovedJobs;
 import io.epochsink.table.metadata.JobWatermark;
-import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.metadata.TableLocations;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -36,16 +38,30 @@ import java.util.stream.Stream;
 final class LostOffsetReader {
     /** One job UUID. The table lacks its ledger's entries after {@code committedEpoch}, and its abandoned branches. */
     private record JobHistory(Collection<JobRecord> records, long committedEpoch) {
-        JobRecord.Identity getIdentity() {
-            return records.iterator().next().identity();
+        JobRecord getAnyRecord() {
+            return records.iterator().next();
         }
     }
 
     /** Offsets that {@code job} has read. */
-    private record Range(String job, List<String> repeatsInputOf, SliceKey key, long start, long end) {}
+    private record Range(String job, List<String> repeatsInputOf, SliceKey key, long start, long end) {
+        /** Moves the start to the last offset that this job, or one that has taken over its input, has in {@code saved}. */
+        Range startAfter(List<Range> saved) {
+            long nextOffset = saved.stream()
+                    .filter(other -> other.job.equals(job)
+                            || (other.start < other.end
+                                    && !other.repeatsInputOf.contains(job)
+                                    && !repeatsInputOf.contains(other.job)))
+                    .mapToLong(Range::end)
+                    .reduce(start, Math::max);
+            return new Range(job, repeatsInputOf, key, nextOffset, end);
+        }
+    }
 
     private final JobRecordStore store;
     private final LoadedTable table;
+    private final RecordedJobs jobs;
+    private final RemovedJobs removedJobs;
     private final Set<SliceKey> slices;
     private final BranchEndReader branchEnds;
     private final BooleanSupplier isCancelled;
@@ -58,27 +74,31 @@ final class LostOffsetReader {
     LostOffsetReader(
             JobRecordStore store,
             LoadedTable table,
+            RecordedJobs jobs,
             Set<SliceKey> slices,
             BranchEndReader branchEnds,
             BooleanSupplier isCancelled) {
         this.store = store;
         this.table = table;
+        this.jobs = jobs;
+        removedJobs = new RemovedJobs(table.getMetadata(), table.getWatermarks(), jobs.listOwnRecords(table));
         this.slices = slices;
         this.branchEnds = branchEnds;
         this.isCancelled = isCancelled;
     }
 
     /** See {@link io.epochsink.table.api.Warehouse#readLostOffsets}. */
-    Map<SliceKey, Long> readLostOffsets(RecordedJobs jobs, String job, boolean includesEarlierTable) {
+    Map<SliceKey, Long> readLostOffsets(JobSpec spec, boolean includesEarlierTable) {
+        String job = spec.getName();
         List<JobHistory> own = new ArrayList<>();
         List<JobHistory> others = new ArrayList<>();
-        listHistories(jobs).forEach(history -> (history.getIdentity().job().equals(job) ? own : others).add(history));
+        listHistories().forEach(history -> (history.getAnyRecord().job().equals(job) ? own : others).add(history));
         List<Range> ownRanges = new ArrayList<>(readAllRanges(own));
         if (includesEarlierTable
                 && table.findWatermark(job)
                         .filter(watermark -> watermark.epoch() > 0)
                         .isEmpty()) {
-            ownRanges.addAll(readRangesOfEarlierTable(jobs, job));
+            ownRanges.addAll(readRangesOfEarlierTable(job));
         }
         // The job's own start counts even if it had saved no record, because later ones may have arrived since.
         List<Range> lost = new ArrayList<>(removeSavedOffsets(ownRanges));
@@ -90,6 +110,9 @@ final class LostOffsetReader {
                 others.stream().flatMap(this::streamRecordedRanges).toList());
         recorded.addAll(readAllRanges(
                 others.stream().filter(LostOffsetReader::lacksRecordedRanges).toList()));
+        Predicate<Range> isSharedInput = range -> range.repeatsInputOf().contains(job)
+                || spec.getRepeatsInputOfList().contains(range.job());
+        recorded.removeIf(isSharedInput);
         List<Range> unclaimed = removeSavedOffsets(recorded);
         // The empty ranges complete the offsets for start_from, and are no loss by themselves.
         if (unclaimed.stream().anyMatch(range -> range.start() < range.end())) {
@@ -101,31 +124,23 @@ final class LostOffsetReader {
         if (!offsets.isEmpty()) {
             // The job may have taken over from one of these.
             removeSavedOffsets(readAllRanges(others)).stream()
-                    .filter(range -> range.start() < range.end())
+                    .filter(range -> range.start() < range.end() && !isSharedInput.test(range))
                     .forEach(range ->
                             offsets.computeIfPresent(range.key(), (key, offset) -> Math.min(offset, range.start())));
         }
         return offsets;
     }
 
-    /** Omits a job whose watermark an operator has removed, so that the table has its epochs, and the lost jobs that it replaced. */
-    private List<JobHistory> listHistories(RecordedJobs jobs) {
-        Predicate<String> isRegistered = RegisteredJobs.readFrom(table.getMetadata());
-        List<JobRecord> records = jobs.listOwnRecords(table);
-        Map<String, Long> removedGenerationsByJob = new HashMap<>();
-        records.stream()
-                .filter(record -> findWatermark(record).isEmpty() && isRegistered.test(record.jobUuid()))
-                .forEach(record -> removedGenerationsByJob.merge(record.job(), record.generation(), Math::max));
+    /** Omits a job whose watermark an operator has removed, so that the table has its epochs. */
+    private List<JobHistory> listHistories() {
         List<JobHistory> histories = new ArrayList<>();
-        for (Collection<JobRecord> history :
-                Multimaps.index(records, JobRecord::jobUuid).asMap().values()) {
+        for (Collection<JobRecord> history : Multimaps.index(jobs.listOwnRecords(table), JobRecord::jobUuid)
+                .asMap()
+                .values()) {
             JobRecord record = history.iterator().next();
-            Optional<JobWatermark> watermark = findWatermark(record);
-            if (watermark.isPresent()) {
-                histories.add(new JobHistory(history, watermark.get().epoch()));
-            } else if (!isRegistered.test(record.jobUuid())
-                    && record.generation() >= removedGenerationsByJob.getOrDefault(record.job(), Long.MIN_VALUE)) {
-                histories.add(new JobHistory(history, 0));
+            if (!removedJobs.isRemoved(record)) {
+                histories.add(new JobHistory(
+                        history, findWatermark(record).map(JobWatermark::epoch).orElse(0L)));
             }
         }
         return histories;
@@ -145,7 +160,7 @@ final class LostOffsetReader {
     }
 
     /** A restore to before the creation of that table looks like its drop. */
-    private List<Range> readRangesOfEarlierTable(RecordedJobs jobs, String job) {
+    private List<Range> readRangesOfEarlierTable(String job) {
         List<Range> ranges = readRangesOfLastJob(jobs.records(), job);
         return ranges.isEmpty() ? readRangesOfLastJob(readDefaultLocation(job), job) : ranges;
     }
@@ -186,16 +201,33 @@ final class LostOffsetReader {
         Queue<Range> ranges = new ConcurrentLinkedQueue<>();
         store.runInParallel(histories, history -> {
             streamRecordedRanges(history).forEach(ranges::add);
-            Ledger ledger = new Ledger(store.storage(), history.getIdentity().ledgerDirectory());
+            Ledger ledger = new Ledger(
+                    store.storage(), history.getAnyRecord().identity().ledgerDirectory());
             branchEnds.readBranchEnds(ledger, history.committedEpoch(), isCancelled).stream()
-                    .flatMap(position -> streamRanges(history.getIdentity().job(), position))
+                    .flatMap(position -> streamReadRanges(history.getAnyRecord(), position))
                     .forEach(ranges::add);
         });
         return ranges.stream().distinct().toList();
     }
 
     private Stream<Range> streamRecordedRanges(JobHistory history) {
-        return history.records().stream().flatMap(record -> streamRanges(record.job(), record.saved()));
+        return history.records().stream().flatMap(record -> streamReadRanges(record, record.saved()));
+    }
+
+    /** Returns the ranges that the job of {@code reader} has read, after those that later jobs without a watermark have saved. */
+    private Stream<Range> streamReadRanges(JobRecord reader, SavedPosition position) {
+        List<Range> ranges = streamRanges(reader.job(), position).toList();
+        if (ranges.isEmpty()) {
+            return Stream.empty();
+        }
+        ListMultimap<SliceKey, Range> savedBySlice = Multimaps.index(
+                removedJobs.listSuccessors(reader).stream()
+                        .flatMap(removed -> streamRanges(removed.job(), removed.saved()))
+                        .iterator(),
+                Range::key);
+        return ranges.stream()
+                .map(range -> range.startAfter(savedBySlice.get(range.key())))
+                .filter(range -> range.start() < range.end() || !savedBySlice.containsKey(range.key()));
     }
 
     private Stream<Range> streamRanges(String job, SavedPosition position) {
@@ -204,16 +236,13 @@ final class LostOffsetReader {
                         job, position.repeatsInputOf(), range.toKey(), range.startOffset(), range.endOffset()));
     }
 
-    /**
-     * Starts each range after the last offset that the table has, from the same job or from one that has taken over its input.
-     * Omits a range that ends before that offset.
-     */
+    /** Starts each range after the offsets up to the watermarks, and omits one that ends before those. */
     private List<Range> removeSavedOffsets(List<Range> ranges) {
         if (ranges.isEmpty()) {
             return ranges;
         }
         store.runInParallel(table.getWatermarks().keySet(), this::readSavedRanges);
-        var savedBySlice = Multimaps.index(
+        ListMultimap<SliceKey, Range> savedBySlice = Multimaps.index(
                 savedRangesByJob.values().stream().flatMap(List::stream).iterator(), Range::key);
         List<Range> remaining = new ArrayList<>();
         for (Range range : ranges) {
@@ -221,17 +250,9 @@ final class LostOffsetReader {
             if (error != null) {
                 throw error;
             }
-            long start = savedBySlice.get(range.key()).stream()
-                    .filter(saved -> saved.job().equals(range.job())
-                            || (saved.start() < saved.end()
-                                    && !saved.repeatsInputOf().contains(range.job())
-                                    && !range.repeatsInputOf().contains(saved.job())))
-                    .mapToLong(Range::end)
-                    .reduce(range.start(), Math::max);
-            if (start <= range.end()) {
-                remaining.add(new Range(range.job(), range.repeatsInputOf(), range.key(), start, range.end()));
-            }
+            remaining.add(range.startAfter(savedBySlice.get(range.key())));
         }
+        remaining.removeIf(range -> range.start() > range.end());
         return remaining;
     }
 

@@ -37,8 +37,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The offsets that the ledger has and a restored table lacks. An epoch advances each of the two slices. */
 class LostOffsetReaderTest extends SimulatedTableTest {
     private static final long SUCCESSOR_START_OFFSET = 1_000;
-    private static final Set<SliceKey> SLICES = Set.of(new SliceKey("t-0", ""), new SliceKey("t-1", ""));
-    private static final Set<SliceKey> ADDED_SLICES = Set.of(new SliceKey("u-0", ""));
+    private static final String TOPIC_ID = "0123456789abcdefghijkl";
+    private static final Set<SliceKey> SLICES = Set.of(new SliceKey("t-0", TOPIC_ID), new SliceKey("t-1", TOPIC_ID));
+    private static final Set<SliceKey> ADDED_SLICES = Set.of(new SliceKey("u-0", TOPIC_ID));
+
+    /** The topic of the next epoch's slices. */
+    private String topic = "t";
 
     @Test
     void restoreFromBeforeAJobLosesItsStartOffsets() {
@@ -111,7 +115,7 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(offsets).containsExactly(7L, 7L);
         assertThat(readLostOffsets("other")).isEmpty();
         assertThat(fixture.warehouse
-                        .readLostOffsets(TableFixture.TABLE, "parcels", SLICES, false)
+                        .readLostOffsets(TestJob.createSpec("parcels"), SLICES, false)
                         .join())
                 .isEmpty();
     }
@@ -309,7 +313,7 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         expireHistory();
 
         assertThat(fixture.warehouse
-                        .readLostOffsets(TableFixture.TABLE, "parcels", SLICES, false)
+                        .readLostOffsets(TestJob.createSpec("parcels"), SLICES, false)
                         .join())
                 .isEmpty();
     }
@@ -444,7 +448,7 @@ class LostOffsetReaderTest extends SimulatedTableTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void recordOfALostJobOutlivesItsLedgerUntilTheWatermarkOfItsNameIsRemoved(boolean removesWatermark) {
+    void recordOfALostJobOutlivesItsLedgerUntilItsOffsetsAreSaved(boolean removesWatermark) {
         fixture.startJob(committer, TestJob.createSpec("other"));
         String backup = backUpTable();
         TestJob lost = startJob();
@@ -454,14 +458,73 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         fixture.storage.deleteObjects(fixture.listObjects(getLedgerDirectory(lost)));
 
         if (removesWatermark) {
-            commitFirstEpochFrom(startJob(), 7);
-            fixture.loadTable()
-                    .updateProperties()
-                    .remove("epochsink.watermark.parcels")
-                    .commit();
+            runAndRemoveJob(startJob(), 7);
         }
 
         assertThat(readLostOffsets("renamed")).isEqualTo(removesWatermark ? List.of() : List.of(7L, 7L));
+    }
+
+    @Test
+    void removedRepetitionOfAnEarlierJobDoesNotCoverTheNextJobOfItsName() {
+        fixture.startJob(committer, TestJob.createSpec("other"));
+        String backup = backUpTable();
+        topic = "u";
+        runAndRemoveJob(startJob(), 5);
+        topic = "t";
+        TestJob second = startJob();
+        commitFirstEpochFrom(second, 7);
+        recordDeletion(second);
+        restoreTable(backup);
+
+        topic = "u";
+        runAndRemoveJob(startJob(), 5);
+
+        assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
+        assertThat(readLostOffsets("parcels", ADDED_SLICES)).isEmpty();
+        assertThat(fixture.auditTable()).get().asString().contains("job parcels: it had saved 6 records");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removedJobCoversLostOffsetsOnlyIfItIsLater(boolean isLater) {
+        if (!isLater) {
+            runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("second")), 3);
+        }
+        TestJob first = startJob();
+        commitEpoch(first, 0);
+        String backup = backUpTable();
+        commitEpoch(first, 0);
+        recordDeletion(first);
+        restoreTable(backup);
+        replaceCommitter();
+
+        if (isLater) {
+            runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("second")), 3);
+        }
+
+        assertThat(readLostOffsets("third")).isEqualTo(isLater ? List.of() : List.of(3L, 3L));
+        assertThat(fixture.auditTable().orElse("")).matches(isLater ? "" : "job parcels: it had saved 12 records.*");
+    }
+
+    @Test
+    void jobThatRepeatsTheInputOfALostJobKeepsItsOwnStart() {
+        fixture.startJob(committer, TestJob.createSpec("other"));
+        String backup = backUpTable();
+        TestJob first = startJob();
+        commitEpoch(first, 0);
+        recordDeletion(first);
+        JobSpec second = TestJob.createSpec("second").toBuilder()
+                .addRepeatsInputOf("parcels")
+                .build();
+        commitEpoch(fixture.startJob(committer, second), 2);
+
+        restoreTable(backup);
+
+        assertThat(fixture.warehouse
+                        .readLostOffsets(second, SLICES, true)
+                        .join()
+                        .values())
+                .containsExactly(2L, 2L);
     }
 
     @Test
@@ -478,6 +541,15 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("parcels", ADDED_SLICES)).isEmpty();
         assertThatThrownBy(() -> readLostOffsets("other", ADDED_SLICES))
                 .hasMessageContaining(other.getState().getUuid());
+    }
+
+    private void runAndRemoveJob(TestJob job, long startOffset) {
+        commitFirstEpochFrom(job, startOffset);
+        recordDeletion(job);
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.watermark." + job.getName())
+                .commit();
     }
 
     private void restoreJobOfRelease3() {
@@ -552,11 +624,12 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         return job.prepareEpoch(addSlices(epoch.job().toBuilder(), epoch, startOffset));
     }
 
-    private static CompletedEpoch addSlices(JobState.Builder state, CompletedEpoch epoch, long startOffset) {
+    private CompletedEpoch addSlices(JobState.Builder state, CompletedEpoch epoch, long startOffset) {
         for (int index = 0; index < TestJob.WRITER_COUNT; index++) {
             // As with Kafka, each start offset above 0 has its own fingerprint.
             state.addSlices(Slice.newBuilder()
-                    .setName("t-" + index)
+                    .setName(topic + "-" + index)
+                    .setIdentity(TOPIC_ID)
                     .setStartOffset(startOffset)
                     .setStartFingerprint(startOffset));
         }
@@ -589,7 +662,7 @@ class LostOffsetReaderTest extends SimulatedTableTest {
 
     private List<Long> readLostOffsets(String job, Set<SliceKey> slices) {
         return List.copyOf(fixture.warehouse
-                .readLostOffsets(TableFixture.TABLE, job, slices, true)
+                .readLostOffsets(TestJob.createSpec(job), slices, true)
                 .join()
                 .values());
     }

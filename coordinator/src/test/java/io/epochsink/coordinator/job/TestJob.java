@@ -214,7 +214,7 @@ public final class TestJob implements Warehouse {
 
     @Override
     public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
-            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
+            JobSpec job, Set<SliceKey> slices, boolean includesEarlierTable) {
         return lostOffsets.thenApply(offsets -> Maps.filterKeys(offsets, slices::contains));
     }
 

@@ -159,7 +159,7 @@ class AdoptionTest {
 
         @Override
         public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
-                String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
+                JobSpec job, Set<SliceKey> slices, boolean includesEarlierTable) {
             throw new UnsupportedOperationException();
         }
 

@@ -56,14 +56,14 @@ public interface Warehouse {
     CompletableFuture<SortedMap<String, JobPosition>> readPositions(String table, Set<String> excludedJobs);
 
     /**
-     * Returns, for those of {@code slices} that {@code job} or a deleted job has read in epochs that {@code table} lacks, as after a
+     * Returns, for those of {@code slices} that {@code job} or a deleted job has read in epochs that its table lacks, as after a
      * restore of the catalog, the first offset that the table lacks of those which any job has read. A repetition of a failed call
-     * continues its work.
+     * continues its work. Two jobs of which one repeats the input of the other do not count for each other.
      *
      * @param includesEarlierTable whether the job's epochs in an earlier table with this name count, until it has saved one in this table
      */
     CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
-            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable);
+            JobSpec job, Set<SliceKey> slices, boolean includesEarlierTable);
 
     /** Returns the size in bytes of the object at {@code location}, or empty if there is none. */
     CompletableFuture<OptionalLong> readFileSize(TableLayout layout, String location);

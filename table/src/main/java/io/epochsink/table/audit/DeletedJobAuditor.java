@@ -13,7 +13,6 @@ import io.epochsink.protocol.Limits;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.Prefetcher;
 import io.epochsink.table.api.InvalidJobException;
-import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.Watermark;
@@ -24,28 +23,33 @@ import io.epochsink.table.ledger.JobRecord.SavedPosition;
 import io.epochsink.table.ledger.JobRecord.SavedRange;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.ledger.RemovedJobs;
 import io.epochsink.table.metadata.JobWatermark;
-import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.migration.JobRecordMigration;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.iceberg.exceptions.NotFoundException;
 
 /** Finds the saved records of deleted and forgotten jobs that a restore of the catalog has removed. */
 final class DeletedJobAuditor {
     private record MissingOffsets(long firstLinesHash, RangeSet<Long> offsets) {}
+
+    private record JobOffsets(String job, SavedPosition saved) {}
 
     private DeletedJobAuditor() {}
 
@@ -63,18 +67,18 @@ final class DeletedJobAuditor {
             return List.of();
         }
         Multimap<String, JobRecord> recordsByJob = Multimaps.index(recordsByLocation.values(), JobRecord::job);
-        Predicate<String> isRegistered = RegisteredJobs.readFrom(current.getMetadata());
+        RemovedJobs removedJobs =
+                new RemovedJobs(current.getMetadata(), current.getWatermarks(), recordsByLocation.values());
         List<String> messages = new ArrayList<>();
         recordsByLocation.forEach((location, record) -> {
             Collection<JobRecord> history = recordsByJob.get(record.job());
-            boolean isWatermarkRemoved = history.stream()
-                    .anyMatch(other -> !hasWatermark(current, other)
-                            && isRegistered.test(other.jobUuid())
-                            && coversRecord(other, record));
+            List<JobRecord> removedSuccessors = removedJobs.listSuccessors(record);
+            boolean isWatermarkRemoved = removedJobs.isRemoved(record)
+                    || removedSuccessors.stream().anyMatch(other -> coversRecord(other, record));
             long recordCount = countTableRecords(current, record, history);
             if (!isWatermarkRemoved
                     && recordCount < record.saved().recordCount()
-                    && !hasAllOffsets(storage, current, record)) {
+                    && !hasAllOffsets(storage, current, record, removedSuccessors)) {
                 messages.add(reportShortfall(
                         client, location, record, recordCount, hasEarlierJob(current, record, history)));
             }
@@ -161,9 +165,15 @@ final class DeletedJobAuditor {
 
     /** A job that is submitted again after a restore has a new UUID, and saves the records of {@code earlier} again. */
     private static boolean coversRecord(JobRecord later, JobRecord earlier) {
-        return later.jobUuid().equals(earlier.jobUuid())
-                || (later.generation() > earlier.generation()
-                        && later.saved().recordCount() >= earlier.saved().recordCount());
+        // A file's identity depends on its length when the job found it, so only the names are compared.
+        Set<String> laterSlices =
+                later.saved().ranges().stream().map(SavedRange::name).collect(Collectors.toSet());
+        return later.job().equals(earlier.job())
+                && later.saved().recordCount() >= earlier.saved().recordCount()
+                && (later.saved().digest().isEmpty()
+                        || listNonEmptyRanges(earlier.saved()).stream()
+                                .map(SavedRange::name)
+                                .allMatch(laterSlices::contains));
     }
 
     /** Returns whether the watermark is of an earlier job with the name of {@code record}, and not of a resubmission. */
@@ -181,7 +191,8 @@ final class DeletedJobAuditor {
     }
 
     /** Returns whether the table's jobs have together saved every offset of {@code deleted}, as after a cutover. */
-    private static boolean hasAllOffsets(ObjectStorage storage, LoadedTable table, JobRecord record) {
+    private static boolean hasAllOffsets(
+            ObjectStorage storage, LoadedTable table, JobRecord record, List<JobRecord> removedSuccessors) {
         SavedPosition deleted = record.saved();
         Map<SliceKey, MissingOffsets> missingOffsets = new HashMap<>();
         for (SavedRange range : listNonEmptyRanges(deleted)) {
@@ -195,16 +206,13 @@ final class DeletedJobAuditor {
                             TreeRangeSet.create(List.of(Range.closedOpen(range.startOffset(), range.endOffset())))));
         }
         long recordCount = 0;
-        for (String job : table.getWatermarks().keySet()) {
-            Watermark watermark = table.findWatermark(job).orElseThrow();
-            JobPosition position = PositionReader.readIntactPosition(storage, watermark);
-            if (!watermark.mayHaveEpochsOnMain()
-                    || position.repeatsInputOf().contains(record.job())
-                    || deleted.repeatsInputOf().contains(job)) {
+        for (JobOffsets other : readSavedOffsets(storage, table, removedSuccessors)) {
+            if (other.saved.repeatsInputOf().contains(record.job())
+                    || deleted.repeatsInputOf().contains(other.job)) {
                 continue;
             }
             boolean sharesSlice = false;
-            for (SavedRange range : listNonEmptyRanges(SavedPosition.of(position))) {
+            for (SavedRange range : listNonEmptyRanges(other.saved)) {
                 MissingOffsets missing = missingOffsets.get(range.toKey());
                 if (missing != null
                         && !FileIdentities.differAfterPrefix(
@@ -214,13 +222,32 @@ final class DeletedJobAuditor {
                 }
             }
             if (sharesSlice) {
-                recordCount += position.checkpoint().getTotalRowCount()
-                        + position.checkpoint().getTotalDeadLetterCount();
+                recordCount += other.saved.recordCount();
             }
         }
         // A range can include offsets that its job skipped because Kafka had deleted them.
         return recordCount >= deleted.recordCount()
                 && missingOffsets.values().stream().allMatch(missing -> missing.offsets.isEmpty());
+    }
+
+    /** Returns what the jobs with epochs on {@code main} have saved, and the last of {@code removedRecords} for each job UUID. */
+    private static List<JobOffsets> readSavedOffsets(
+            ObjectStorage storage, LoadedTable table, List<JobRecord> removedRecords) {
+        List<JobOffsets> offsets = new ArrayList<>();
+        for (String job : table.getWatermarks().keySet()) {
+            Watermark watermark = table.findWatermark(job).orElseThrow();
+            if (watermark.mayHaveEpochsOnMain()) {
+                offsets.add(
+                        new JobOffsets(job, SavedPosition.of(PositionReader.readIntactPosition(storage, watermark))));
+            }
+        }
+        for (Collection<JobRecord> history :
+                Multimaps.index(removedRecords, JobRecord::jobUuid).asMap().values()) {
+            JobRecord last = Collections.max(
+                    history, Comparator.comparingLong(record -> record.saved().recordCount()));
+            offsets.add(new JobOffsets(last.job(), last.saved()));
+        }
+        return offsets;
     }
 
     private static List<SavedRange> listNonEmptyRanges(SavedPosition position) {

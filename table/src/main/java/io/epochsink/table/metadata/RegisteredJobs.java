@@ -4,11 +4,14 @@ import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.apache.iceberg.TableMetadata;
 
 /**
@@ -24,6 +27,13 @@ public final class RegisteredJobs {
     public static Predicate<String> readFrom(TableMetadata table) {
         Set<String> hashes = Set.copyOf(readHashes(table));
         return jobUuid -> hashes.contains(hashUuid(jobUuid));
+    }
+
+    /** Returns a function from a job UUID to its index in the order of registration, or to -1 if it has had no watermark. */
+    public static ToIntFunction<String> readIndexes(TableMetadata table) {
+        Map<String, Integer> indexes = new HashMap<>();
+        readHashes(table).forEach(hash -> indexes.putIfAbsent(hash, indexes.size()));
+        return jobUuid -> indexes.getOrDefault(hashUuid(jobUuid), -1);
     }
 
     /** Returns the new value, unless {@code base} has every one of {@code jobUuids}. */

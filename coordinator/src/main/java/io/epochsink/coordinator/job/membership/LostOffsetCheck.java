@@ -87,7 +87,7 @@ final class LostOffsetCheck {
         String table = context.getJob().getSpec().getTable();
         isReading = true;
         context.loop.whenComplete(
-                context.environment.warehouse().readLostOffsets(table, context.name, slices, hasMovingStart()),
+                context.environment.warehouse().readLostOffsets(context.getJob().getSpec(), slices, hasMovingStart()),
                 offsets -> finishRead(slices, offsets, Optional.empty()),
                 error -> finishRead(
                         Set.of(),

@@ -82,7 +82,7 @@ public final class SimulatedWarehouse implements Warehouse {
 
     @Override
     public CompletableFuture<Map<SliceKey, Long>> readLostOffsets(
-            String table, String job, Set<SliceKey> slices, boolean includesEarlierTable) {
+            JobSpec job, Set<SliceKey> slices, boolean includesEarlierTable) {
         throw new AssertionError("Only kafka jobs look for lost offsets, and no simulated job has such a source");
     }
 

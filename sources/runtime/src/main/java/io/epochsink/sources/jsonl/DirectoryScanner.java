@@ -184,11 +184,11 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 original = contentIndex.findBackupOriginal(path);
             }
             if (original.isPresent()) {
-                if (contentIndex.isPrefixOf(path, original.get())) {
-                    // It can be a header that both files share.
-                    emptyNames.add(name);
-                } else {
+                if (!contentIndex.isPrefixOf(path, original.get())) {
                     hasOmittedLines = true;
+                } else if (counterpart.isEmpty()) {
+                    // It can be a header that both files share. A gzip counterpart never becomes a slice.
+                    emptyNames.add(name);
                 }
                 error = Optional.of("File " + path + " is not read while it is a copy of "
                         + original.get().getFileName()

@@ -58,6 +58,7 @@ class DirectoryScannerTest {
         Files.writeString(directory.resolve("a.json"), text);
 
         assertThat(scanner.scanSlices(slices).newSlices()).isEmpty();
+        assertThat(scanner.scanSlices(slices).emptyInputs()).isEmpty();
         assertThat(scanner.findError().orElseThrow()).contains("a.json is not read while it is a copy of a.json.gz");
     }
 

@@ -78,6 +78,22 @@ def test_start_time_is_resolved_without_a_deposed_leader(cluster):
         assert sorted(cluster.load_table(f"db.{job}").scan().to_arrow()["sequence"].to_pylist()) == [*range(100, 110)]
 
 
+def test_new_topic_is_found_beside_a_fenced_broker(cluster):
+    kafka = Kafka(cluster, 3)
+    kafka.isolate_first_broker()
+    kafka.create_topic("t", [[2, 3]])
+    kafka.send_records("t", create_records("t", range(10)))
+    source = kafka.create_source("t", bootstrap_servers=kafka.addresses[1])
+
+    # The admin client of each process selects its broker at random.
+    for job in "abcd":
+        cluster.start_writer(job, {job: 1})
+        cluster.submit_job(job, f"db.{job}", source=source)
+    for job in "abcd":
+        status = cluster.wait_for_records(job, 10, 90)
+        assert status["saved_row_count"] == 10, status
+
+
 def test_added_partition_holds_saved_through_time_beside_stale_broker(cluster):
     kafka = Kafka(cluster, 3)
     kafka.create_topic("t", [[2]])

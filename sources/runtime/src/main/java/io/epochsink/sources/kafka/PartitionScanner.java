@@ -70,13 +70,10 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             return new Scan(List.of(), Map.of(), true);
         }
         try {
-            TopicDescription topic = cluster.getAdmin().describeTopic(topicName);
             if (topicSlices.isEmpty()) {
-                // A start offset never changes, so it must not be the answer of a broker that is cut off from the
-                // controller.
-                cluster.excludeFencedBrokers(topicName);
-                topic = cluster.getAdmin().describeTopic(topicName);
+                excludeFencedBrokers();
             }
+            TopicDescription topic = cluster.getAdmin().describeTopic(topicName);
             missingPeriod.reset();
             List<Slice> newSlices = createNewSlices(topic, topicSlices);
             lastError = Optional.empty();
@@ -103,6 +100,13 @@ final class PartitionScanner implements SliceDiscovery.Scanner {
             LOG.warn("{}; retrying", message);
         }
         return Scan.FAILED;
+    }
+
+    /** A broker that is cut off from the controller must neither choose a start offset nor deny a new topic. */
+    private void excludeFencedBrokers() {
+        // Unlike the probe, this request reports why no broker answers.
+        var unused = cluster.getAdmin().fetchBrokers();
+        cluster.excludeFencedBrokers(topicName);
     }
 
     /** The views of all jobs take one request for each broker, so a scan that they answer adds none. */

@@ -90,19 +90,21 @@ class ArchitectureTest {
                 .check(CLASSES);
     }
 
-    /** Only a sequencer changes an existing table. */
+    /** Only a sequencer changes an existing table. The one exception removes its times after a rollback, and needs no order. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            table.catalog.CatalogClient.updateTable | TableClient
-            table.commit.TableClient.sendRequest    | IcebergTableStore
-            table.api.TableStore.sendRequest        | CallScheduler
+            table.catalog.CatalogClient.updateTable   | TableClient TableClient
+            table.commit.TableClient.sendRequest      | IcebergTableStore
+            table.api.TableStore.sendRequest          | CallScheduler
+            table.commit.TableClient.removeProperties | IcebergTableStore
+            table.api.TableStore.removeTableTimes     | RolledBackTimes
             """)
-    void catalogCommitHasOneCaller(String method, String expectedCaller) {
+    void catalogCommitHasOneCaller(String method, String expectedCallers) {
         assertThat(CLASSES.stream()
                         .flatMap(type -> type.getAccessesFromSelf().stream())
                         .filter(access -> access.getTarget().getFullName().startsWith("io.epochsink." + method + "("))
                         .map(access -> access.getOriginOwner().getSimpleName()))
-                .containsExactly(expectedCaller);
+                .containsExactly(expectedCallers.split(" "));
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.Column;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
@@ -62,11 +63,8 @@ class TableEvolutionTest extends MaintainedTableTest {
         setProperty("format-version", "3");
 
         assertThat(committer.sendRequest(inFlight)).isNotEqualTo(new CallOutcome.Acknowledged());
+        assertThat(committer.buildResult(batch)).isInstanceOf(BuildResult.Uncommittable.class);
         assertThat(fixture.readIds()).isEmpty();
-        assertThat(committer.sendRequest(committer.buildRequest(batch))).isEqualTo(new CallOutcome.Acknowledged());
-        assertThat(fixture.loadTable().currentSnapshot().addedRows())
-                .isPositive()
-                .isEqualTo(fixture.readIds().size());
     }
 
     @Test

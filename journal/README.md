@@ -46,6 +46,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A thousand jobs or tables](many-jobs.md)
 - [The steps of a recovery](recovery-steps.md)
 - [Processes that are slow but alive](slow-processes.md)
+- [Storing what a job needs after a restore](job-requirements.md)
 
 ## Writers and storage
 
@@ -121,6 +122,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [The highest rate from Kafka](kafka-comparison.md)
 - [The runs behind the figures of 0.5.0](release-0.5.0-runs.md)
 - [One queue for all tests](test-queue.md)
+- [Tests that failed by chance, or could not fail](dependable-ci.md)
+- [Features that 0.6.0 leaves out](removed-features.md)
 
 ## Causes of bugs
 
@@ -444,3 +447,45 @@ Each entry records one design decision: the problem, the options with their figu
 - [A spill continued after its client had released the data directory](bug-spill-after-close.md)
 - [Throttling exempted a process from exclusion without a limit](bug-throttling-exempts-a-process-without-limit.md)
 - [Two tests reserved one port](bug-port-reserved-twice.md)
+- [Epochs that an acceptance recorded as lost counted as saved](bug-accepted-epochs-count-as-saved.md)
+- [A topic that was added to an old job never started](bug-added-topic-lists-every-ledger.md)
+- [Bloom filters made compaction exhaust the heap](bug-bloom-filters-exhaust-heap.md)
+- [A union's branch changed its column, or shared it](bug-branch-columns.md)
+- [The checker reported duplicates when a JSON Lines job started late](bug-checker-misnumbers-files.md)
+- [After a restore, a successor's check compared start fingerprints](bug-cutover-compares-start-fingerprints.md)
+- [One damaged job record removed the table's times](bug-damaged-record-removes-table-times.md)
+- [A date without a year was saved as the year 0](bug-date-without-year.md)
+- [Dead letters and deleted jobs exhausted the heap](bug-dead-letters-exhaust-heap.md)
+- [Dead letters were doubled, discarded, kept after their erasure, or out of reach](bug-dead-letters-lost-or-doubled.md)
+- [Empty directory objects made orphan removal fail](bug-directory-objects-fail-orphan-removal.md)
+- [An empty file did not hold the source time](bug-empty-file-passes-source-time.md)
+- [JSON Lines files took a writer's heap outside every share](bug-files-exhaust-writer-heap.md)
+- [A cancelled read failed the rewrites of other tables](bug-interrupt-reaches-next-task.md)
+- [Kafka records were skipped when the writer could not read the topic's policy](bug-kafka-gap-without-permission.md)
+- [An upgraded writer stopped Kafka jobs that have an interceptor](bug-kafka-interceptors-refused.md)
+- [A key kept the decoding of its replaced column](bug-key-keeps-old-decoding.md)
+- [The query for late rows returned corrected rows](bug-late-row-query-bills-corrections.md)
+- [A truncated listing without a token counted as complete](bug-listing-without-token.md)
+- [Two commands of the manual failed as printed](bug-manual-commands-fail-as-printed.md)
+- [The migration numbered an earlier job after its successor](bug-migration-numbers-earlier-job-last.md)
+- [A misspelled mapping saved nulls](bug-misspelled-mapping-saves-nulls.md)
+- [An accepted nested mapping was ignored](bug-nested-mapping-is-ignored.md)
+- [A new owner's catalog id hid the records of lost jobs](bug-new-owner-hides-job-records.md)
+- [An hour is complete although some of its records are dead letters (open)](bug-open-dead-letters-and-source-time.md)
+- [A table whose name has `?` was unreadable](bug-question-mark-in-table-name.md)
+- [Two read errors counted as "no successor"](bug-read-errors-hide-successor.md)
+- [A removed watermark hid one loss, and revived another](bug-removed-watermark-and-lost-offsets.md)
+- [A rename invalidated a kept `RowEncoder`](bug-rename-invalidates-encoder.md)
+- [A replay took positions for identities](bug-replay-compares-positions.md)
+- [A restore under release 0.3.0 counted as the removal of a watermark](bug-restore-under-an-early-release.md)
+- [A rollback of a table with many jobs could not be accepted](bug-rollback-of-many-jobs.md)
+- [A slow node made the state of a 0.5.0 node diverge](bug-slow-node-diverges-earlier-release.md)
+- [On a slow store, a writer without storage was never excluded](bug-slow-store-keeps-failed-writer.md)
+- [A broker that was cut off from its controller chose a start offset, or stopped a job](bug-start-beside-a-fenced-broker.md)
+- [A start offset lost its hash, so a restored broker skipped records](bug-start-offset-without-hash.md)
+- [`job submit` printed "after epoch 0" for a job that continued](bug-submission-prints-epoch-zero.md)
+- [The table properties kept their times after a rollback](bug-table-times-after-rollback.md)
+- [`audit` failed on a store that throttled its reads](bug-throttled-audit-fails.md)
+- [A throttled prefix or table delayed the others](bug-throttled-owner-starves-others.md)
+- [Staged files passed the check although readers misread them](bug-unreadable-staged-files.md)
+- [Valid Parquet files stopped the job](bug-valid-staged-files-refused.md)

@@ -17,7 +17,11 @@ The tester also noted, by reading, that a job with `repeats_input_of` was told t
 
 **Limits.** A lost job is not in that property, so every removed job under another name counts as later. A removed job without a deletion record covers nothing, so a successor stops.
 
-**Tests.** `LostOffsetReaderTest.removedRepetitionOfAnEarlierJobDoesNotCoverTheNextJobOfItsName`, `removedJobCoversLostOffsetsOnlyIfItIsLater` and `jobThatRepeatsTheInputOfALostJobKeepsItsOwnStart` pass. They were not run without the fix,
-and the reruns of the tester's two cases timed out on an overloaded machine.
+**Tests.** `LostOffsetReaderTest.removedRepetitionOfAnEarlierJobDoesNotCoverTheNextJobOfItsName`, `removedJobCoversLostOffsetsOnlyIfItIsLater` and `jobThatRepeatsTheInputOfALostJobKeepsItsOwnStart` pass. They were not run without the fix.
+The tester's two cases pass.
+
+**A regression of that fix.** Another model tester found that it dropped a lost job's empty range if any removed job had read the partition. A job that had read nothing there then
+started at `latest` again, and skipped 10 records. A range is now dropped only if a removed job has saved offsets from its start on. The tester's case failed before and passes;
+`earlierRemovedJobDoesNotCoverTheStartOfALostJobWithoutRecords` repeats it, and was run only with the fix.
 
 **Cost.** None.

@@ -225,9 +225,11 @@ final class LostOffsetReader {
                         .flatMap(removed -> streamRanges(removed.job(), removed.saved()))
                         .iterator(),
                 Range::key);
-        return ranges.stream()
-                .map(range -> range.startAfter(savedBySlice.get(range.key())))
-                .filter(range -> range.start() < range.end() || !savedBySlice.containsKey(range.key()));
+        return ranges.stream().flatMap(range -> {
+            Range rest = range.startAfter(savedBySlice.get(range.key()));
+            // An empty range still has the start of its job, unless another job has saved offsets from there on.
+            return rest.start() < rest.end() || rest.equals(range) ? Stream.of(rest) : Stream.empty();
+        });
     }
 
     private Stream<Range> streamRanges(String job, SavedPosition position) {

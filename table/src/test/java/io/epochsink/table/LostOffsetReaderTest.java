@@ -543,6 +543,19 @@ class LostOffsetReaderTest extends SimulatedTableTest {
                 .hasMessageContaining(other.getState().getUuid());
     }
 
+    @Test
+    void earlierRemovedJobDoesNotCoverTheStartOfALostJobWithoutRecords() {
+        runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("earlier")), 0);
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        commitFirstEpochFrom(lost, 50, 0);
+        recordDeletion(lost);
+
+        restoreTable(backup);
+
+        assertThat(readLostOffsets("parcels")).containsExactly(50L, 50L);
+    }
+
     private void runAndRemoveJob(TestJob job, long startOffset) {
         commitFirstEpochFrom(job, startOffset);
         recordDeletion(job);
@@ -602,7 +615,11 @@ class LostOffsetReaderTest extends SimulatedTableTest {
 
     /** Adds {@code startOffset} to the ranges, which {@link TestJob} starts at 0. */
     private void commitFirstEpochFrom(TestJob job, long startOffset) {
-        CompletedEpoch epoch = job.stageEpoch(3, false);
+        commitFirstEpochFrom(job, startOffset, 3);
+    }
+
+    private void commitFirstEpochFrom(TestJob job, long startOffset, int rowsPerFile) {
+        CompletedEpoch epoch = job.stageEpoch(rowsPerFile, false);
         Checkpoint.Builder checkpoint = epoch.checkpoint().toBuilder();
         List<Report> reports = new ArrayList<>();
         for (Report report : epoch.reports()) {

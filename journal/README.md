@@ -489,3 +489,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [A throttled prefix or table delayed the others](bug-throttled-owner-starves-others.md)
 - [Staged files passed the check although readers misread them](bug-unreadable-staged-files.md)
 - [Valid Parquet files stopped the job](bug-valid-staged-files-refused.md)
+- [A replaced struct column stopped its job at the next restart](bug-replaced-struct-is-required.md)

@@ -64,6 +64,21 @@ class ResubmissionTest extends SimulatedTableTest {
         assertThat(submitJob(job).getFailure()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void fieldsOfAReplacedStructAreNotRequiredOfItsSuccessor(boolean isRenamed) {
+        TestJob job = startIgnoringJob();
+        changeSchema(job, schema -> schema.addColumn("address", "zip", Types.StringType.get()));
+        changeSchema(
+                job,
+                isRenamed
+                        ? schema -> schema.renameColumn("address", "origin")
+                        : schema -> schema.deleteColumn("address"));
+        changeSchema(job, schema -> schema.addColumn("address", Types.StringType.get()));
+
+        assertThat(submitJob(job).getFailure()).isEmpty();
+    }
+
     @Test
     void columnThatWasAddedAgainSinceTheBackupIsRequired() {
         TestJob job = startIgnoringJob();

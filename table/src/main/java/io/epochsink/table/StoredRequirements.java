@@ -35,6 +35,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 
 /** Compares the {@link JobRequirement}s of one job name with a version of its table. */
@@ -116,9 +117,14 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
             String path = parent.pathPrefix() + column.name();
             List<Integer> ids = history.listFieldIds(parent.currentId(), column.name());
             Optional<Integer> liveId =
-                    ids.stream().filter(id -> schema.findField(id) != null).findFirst();
+                    // Only a restore makes a column continue under another id.
+                    (ids.contains(column.fieldId()) ? Stream.of(column.fieldId()) : ids.stream())
+                            .filter(id -> schema.findField(id) != null)
+                            .findFirst();
             if (liveId.isPresent()) {
-                liveColumnsById.put(column.fieldId(), new LiveColumn(path + ".", liveId.get()));
+                if (schema.findType(liveId.get()).isNestedType()) {
+                    liveColumnsById.put(column.fieldId(), new LiveColumn(path + ".", liveId.get()));
+                }
             } else if (ids.stream().allMatch(id -> id < column.fieldId())) {
                 // A lower id is of an earlier column with this name.
                 paths.add(path);

@@ -6,7 +6,7 @@
 |---|---|---|
 | With `start_from` a group or a timestamp, the job started at 50 instead of 100, so a cutover doubled 50 rows. | Only [end samples](bug-deposed-kafka-leader.md) were confirmed by all brokers. Start offsets came from whichever broker the admin client asked. | Before a topic's first slices, the source asks every broker for its metadata. The admin client and the search client then start from the brokers that all answers list. Current metadata omits a fenced broker, so they never learn of it. |
 | After a restart of its writer, the job stopped as "truncated". | The deposed leader lacks the leader epoch of the saved offset, as a restored one does. `Metadata.updateLastSeenEpochIfNewer` was meant to exclude it, but does nothing in a client that has no metadata yet. | A leader with a lower epoch than the saved offset's proves a truncation only after three views of all brokers have confirmed it. Until then the slice retries. |
-| A new job stopped with "topic does not exist". | The scan described the topic before it excluded that broker, which had never learned of it. | The exclusion comes first. |
+| A new job stopped with "topic does not exist". | The scan described the topic before it excluded that broker, which had never learned of it. | The exclusion comes first. A fetch client that knows no id of the topic also takes the view of the other brokers. |
 
 **A wrong first fix.** The retry made the client remember the higher epoch, for which it then had no leader, and it ignored all views that were not newer still. The job read nothing.
 A view of the same epoch now supplies the missing leader. That fix also kept an admin client that had started from the same brokers, although it could have

@@ -3,6 +3,7 @@ package io.epochsink.sources.kafka;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.TopicPartition;
 
@@ -43,11 +44,18 @@ final class LeaderViews {
             int currentEpoch = current.epoch.orElse(-1);
             if ((view.getLeaderEpoch() > currentEpoch
                             || (view.getLeaderEpoch() == currentEpoch && current.leader.isEmpty()))
-                    && topicId.equals(String.valueOf(metadata.topicIds().get(partition.topic())))) {
+                    && mayHaveTopicId(partition.topic(), topicId)) {
                 // The newer metadata does not list a fenced broker, so the client also stops asking that one.
                 metadata.updateWithCurrentRequestVersion(
                         view.response(), /* isPartialUpdate= */ true, System.currentTimeMillis());
             }
         });
+    }
+
+    /** A broker that is cut off from the controller does not know a later topic. */
+    private boolean mayHaveTopicId(String topic, String topicId) {
+        return Optional.ofNullable(metadata.topicIds().get(topic))
+                .map(known -> known.toString().equals(topicId))
+                .orElse(true);
     }
 }

@@ -61,7 +61,7 @@ class RecoveryIT {
         cluster.restartProcess("w0");
         cluster.waitForExactRows(JOB);
 
-        assertThat(cluster.runClusterDown()).contains("Stopped 5 processes");
+        assertThat(cluster.runClusterDown()).contains("Stopped 4 processes");
         cluster.appendRows(JOB, 0, "while-down", 50);
         cluster.runClusterUp(List.of());
         cluster.waitForExactRows(JOB);

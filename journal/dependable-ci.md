@@ -41,3 +41,14 @@ A run of 6 jobs with epochs of 10 s, whose records waited up to 11.4 s, had no v
 |---|---|---|
 | Earlier releases build without Error Prone | 187 s of CPU for this release, with it | 66 s of CPU for 0.4.0 and 0.5.0 together |
 | The search for a mutation's seed starts with one run, not one for each core, and the mutations are four tasks | 928 s and 2,700 s of CPU, on 32 cores in CI | 383 s for the longest task, with all four on 4 cores |
+
+## A race in a test's own commit
+
+`test_acceptance_of_one_snapshot_does_not_hide_an_earlier_one` built a snapshot once, and repeated that request. If the job committed first, its sequence number was stale forever.
+Each attempt now loads the table again and asserts its parent.
+
+## A host that withholds CPU time
+
+With 50 to 60% steal, the queue measures no spare CPU and runs one task of each kind: 21 of 299 tasks ended in 14 minutes. `test_many_jobs_on_one_topic_do_not_exhaust_heap` then exceeded its 120 s,
+and passed at 30% steal. With 24 tasks at once under that steal, two more failed: a cold commit in `WarehouseTest` took over 5 s, and `ScenarioIT` measured no inline bytes in its 15 s.
+That both lacked CPU time is inferred. No limit was changed.

@@ -10,8 +10,8 @@ from harness.records import append_sequences, save_sequences, start_job
 from harness.tables import NO_MAINTENANCE, count_rows
 
 
-def commit_incomplete_snapshot(cluster):
-    """Commit a snapshot with the totals of its parent, but without its newest manifest. Return its id."""
+def try_incomplete_commit(cluster):
+    """Commit a snapshot with the totals of its parent, but without its newest manifest. Return its id, or None."""
     table, snapshot_id = cluster.load_table(), random.getrandbits(62)
     head, sequence_number = table.current_snapshot(), table.metadata.last_sequence_number + 1
     location = f"{table.location()}/metadata/snap-{snapshot_id}-1-other.avro"
@@ -28,11 +28,17 @@ def commit_incomplete_snapshot(cluster):
         "manifest-list": location,
         "summary": {"operation": "overwrite", **totals},
     }
-    cluster.simulator.update_table(
+    updates = [
         {"action": "add-snapshot", "snapshot": snapshot},
         {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": snapshot_id},
-    )
-    return snapshot_id
+    ]
+    requirement = {"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": head.snapshot_id}
+    return snapshot_id if cluster.simulator.try_update([requirement], updates) else None
+
+
+def commit_incomplete_snapshot(cluster):
+    """The job can commit an empty epoch after the load, so each attempt has a new parent."""
+    return wait_for_precondition(lambda: try_incomplete_commit(cluster), "a commit without a conflict")
 
 
 @known_issue()

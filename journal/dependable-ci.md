@@ -42,10 +42,13 @@ A run of 6 jobs with epochs of 10 s, whose records waited up to 11.4 s, had no v
 | Earlier releases build without Error Prone | 187 s of CPU for this release, with it | 66 s of CPU for 0.4.0 and 0.5.0 together |
 | The search for a mutation's seed starts with one run, not one for each core, and the mutations are four tasks | 928 s and 2,700 s of CPU, on 32 cores in CI | 383 s for the longest task, with all four on 4 cores |
 
-## A race in a test's own commit
+## Races in new expected failures
 
 `test_acceptance_of_one_snapshot_does_not_hide_an_earlier_one` built a snapshot once, and repeated that request. If the job committed first, its sequence number was stale forever.
 Each attempt now loads the table again and asserts its parent.
+
+`test_request_of_deleted_job_does_not_restore_its_removed_watermark`, an expected failure, passed once: the deletion's empty snapshot was committed before the held request. A pause of 15 s
+after the deletion reproduced that. The catalog now refuses the later requests, and the test fails with that pause too.
 
 ## A host that withholds CPU time
 

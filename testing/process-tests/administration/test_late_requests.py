@@ -12,6 +12,8 @@ def test_request_of_deleted_job_does_not_restore_its_removed_watermark(cluster):
     cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring=match_row_count(11))
     append_sequences(cluster, "a", [10])
     cluster.simulator.wait_for_fault("hold")
+    # The deletion commits an empty snapshot, which would otherwise race with the held request.
+    cluster.simulator.add_fault("refusal", "COMMIT", "ERROR", 503, substring="epochsink.operation-id")
     cluster.run_command("job", "delete", "a")
 
     cluster.simulator.remove_properties("epochsink.watermark.a")

@@ -159,7 +159,19 @@ class JobFileTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"s3.secret-access-key: hunter2", "token: hunter2", "origin: 'postgres://app:hunter2@db/billing'"
+            strings = {
+                "s3.secret-access-key: hunter2",
+                "token: hunter2",
+                "origin: 'postgres://app:hunter2@db/billing'",
+                "adls.sas-token.billing.dfs.core.windows.net: hunter2",
+                "adls.auth.shared-key.account.key: hunter2",
+                "adls.connection-string.billing: 'AccountName=billing;AccountKey=hunter2'",
+                "fs.azure.account.key.billing.dfs.core.windows.net: hunter2",
+                "origin: 'https://billing.blob.core.windows.net/events?sv=2024-11-04&sig=hunter2'",
+                "gcs.encryption-key: hunter2",
+                "gcs.decryption-key: hunter2",
+                "gcp.auth.credentials-json: hunter2",
+                "fs.gs.auth.service.account.private.key: hunter2"
             })
     void refusesACredentialInTablePropertiesWithoutQuotingIt(String property) {
         assertThatThrownBy(() -> readSpec(TEXT + "table_properties: {" + property + "}", StandardCharsets.UTF_8))
@@ -172,6 +184,7 @@ class JobFileTest {
             strings = {
                 "write.metadata.metrics.column.password: none",
                 "has-secrets: false",
+                "comment: 'https://wiki/billing?config=hourly'",
                 "comment: 'see https://wiki:8080/billing?page=1'",
                 "write.data.path: 's3://bucket/team@example/data'"
             })

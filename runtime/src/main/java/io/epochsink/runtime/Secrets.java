@@ -23,7 +23,8 @@ public final class Secrets {
     private static final int MIN_SECRET_LENGTH = 4;
 
     private static final Pattern SECRET_KEY = Pattern.compile(
-            "(?i)secret|password|token$|credential$|authorization|api[-_]?key|sse\\.key|keystore\\.key$|user\\.info$");
+            "(?i)secret|password|token$|credential$|authorization|api[-_]?key|sse\\.key|keystore\\.key$|user\\.info$"
+                    + "|sas[-.]token|account\\.key|connection-string|cryption-key$|private[-._]?key|credentials-json");
 
     /** Drivers disagree on where a password with reserved characters ends, so each pattern is one interpretation. */
     private static final List<Pattern> SECRETS_IN_VALUE = List.of(
@@ -40,7 +41,7 @@ public final class Secrets {
             Pattern.compile("(?i)(?:password|pwd|secret|token|api[-_]?key)=([^&;]+)"));
 
     private static final Pattern SECRET_IN_TEXT = Pattern.compile(
-            "(?i)(://[^/:@\\s\"]*+:)[^/@\\s\"\\\\]++(?=@)|([?&;][\\w-]{0,30}(?:password|pwd|secret|token|signature)=)[^&\\s\"\\\\]++");
+            "(?i)(://[^/:@\\s\"]*+:)[^/@\\s\"\\\\]++(?=@)|([?&;](?:[\\w-]{0,30}(?:password|pwd|secret|token|signature)|sig)=)[^&\\s\"\\\\]++");
 
     /** The longest is first, so that a secret that contains another is masked whole. */
     private static final Set<String> SECRETS = new ConcurrentSkipListSet<>(

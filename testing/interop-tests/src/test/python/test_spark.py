@@ -185,6 +185,18 @@ def test_documented_query_returns_the_rows_that_came_after_their_hour_was_billed
         assert [row.amount_cents for row in ingestion.run_documented_script(2)] == [31]
 
 
+def test_documented_query_returns_no_hour_while_a_dead_letter_is_open(ingestion: Ingestion) -> None:
+    assert ingestion.run_documented_script(0)
+
+    ingestion.cluster.append_rows("bad.jsonl", [create_row(DEPOT_COUNT, ROWS_PER_HOUR) | {"amount_cents": "text"}])
+    wait_until(lambda: get_watermark(ingestion.cluster.load_table())["dead_letter_count"], "the dead letter is saved")
+    assert ingestion.run_documented_script(0) == []
+
+    wait_until(lambda: ingestion.run_query(f"SELECT * FROM {EVENTS}_dead_letters"), "the dead letter is published")
+    ingestion.run_query(f"DELETE FROM {EVENTS}_dead_letters")
+    wait_until(lambda: ingestion.run_documented_script(0), "the hours are complete again")
+
+
 @pytest.mark.parametrize("column_type", ["timestamp", "timestamptz"])
 def test_documented_query_returns_the_same_hours_in_every_time_zone(ingestion: Ingestion, column_type: str) -> None:
     table = f"analytics.{column_type}_events"

@@ -59,6 +59,7 @@ final class IcebergRequestFormat implements RequestFormat {
     @Override
     public SnapshotChain startRequest() {
         builder = EpochAppender.selectTableTimes(services.client().startRequest(base), options.hasTableTimes());
+        builder.setDeletedDeadLetters(options.deletedDeadLetterCounts());
         return builder.getChain();
     }
 
@@ -66,6 +67,7 @@ final class IcebergRequestFormat implements RequestFormat {
     public SnapshotChain startChange(TableRequest request) {
         builder = new RequestAppender(services.client(), services.replays(), base, options.hasTableTimes())
                 .applyChange(request);
+        builder.setDeletedDeadLetters(options.deletedDeadLetterCounts());
         return builder.getChain();
     }
 

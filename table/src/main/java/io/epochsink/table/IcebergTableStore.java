@@ -122,7 +122,7 @@ final class IcebergTableStore implements TableStore {
     public CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job) {
         LoadedTable table = (LoadedTable) base;
         // The manifests of an invalid epoch may be unreadable, and the build of its request reports the cause.
-        return calls.submitCall(() -> createEncoder(table, new RequestOptions(false, false))
+        return calls.submitCall(() -> createEncoder(table, new RequestOptions(false, false, Map.of()))
                         .findValidationError(job)
                         .isPresent()
                 ? Optional.empty()

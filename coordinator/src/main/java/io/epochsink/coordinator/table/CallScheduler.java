@@ -55,7 +55,10 @@ final class CallScheduler {
             this.base = base;
             this.intents = intents;
             result = new CompletableFuture<>();
-            var options = new RequestOptions(context.lostJobs.allowsTableTimes(base), context.hasStateVersion5);
+            var options = new RequestOptions(
+                    context.lostJobs.allowsTableTimes(base),
+                    context.hasStateVersion5,
+                    context.findDeletedDeadLetters.apply(base));
             context.loop.whenComplete(
                     context.store.buildRequest(base, intents, options),
                     built -> {

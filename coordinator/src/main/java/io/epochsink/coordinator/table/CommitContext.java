@@ -13,6 +13,8 @@ import io.epochsink.runtime.EventLoop;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableView;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 
 /** What the parts of one table sequencer share. */
 final class CommitContext {
@@ -27,6 +29,9 @@ final class CommitContext {
     final DirectoryRecorder directories;
     final LostJobs lostJobs;
     final BuiltRequests builtRequests = new BuiltRequests();
+
+    /** See {@link DeletedDeadLetters#findCounts}. */
+    Function<TableView, Map<String, Long>> findDeletedDeadLetters = view -> Map.of();
 
     /** False while a committer of release 0.4.0 may take over. */
     boolean hasStateVersion5;

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** Counts, for the status, the dead letters that other clients have deleted, as rows or as staged files. It scans their table only after such a change, and reads the replay ledger after a replay. */
+/** Counts the dead letters that other clients have deleted, as rows or as staged files. It scans their table only after such a change, and reads the replay ledger after a replay. */
 final class DeletedDeadLetters {
     /** What the counts depend on. A publication changes none of it, unless it lacks a staged file. */
     private record Inputs(
@@ -52,6 +52,17 @@ final class DeletedDeadLetters {
                 countsByJobUuid = counts;
             });
         }
+    }
+
+    /** Returns, by job UUID, the counts of the last scan if they are valid for the replays of {@code mainView}. */
+    Map<String, Long> findCounts(TableView mainView) {
+        return countsByJobUuid.values().stream().anyMatch(count -> count > 0)
+                        && findSettledView()
+                                .flatMap(view -> findInputs(view, mainView))
+                                .filter(current -> current.equals(scannedInputs))
+                                .isPresent()
+                ? countsByJobUuid
+                : Map.of();
     }
 
     /** Adds each known count to the job's entry in {@code status}. */

@@ -136,6 +136,7 @@ public final class TableCommitter {
         }
         if (deadLetters == null && !ownsDeadLetterTable() && (hasDeadLetters() || deadLetterProbe.pollSnapshots())) {
             deadLetters = openDeadLetterTable();
+            context.findDeletedDeadLetters = deadLetters.deleted()::findCounts;
         }
 
         listSequencers().forEach(TableSequencer::advanceState);
@@ -229,7 +230,7 @@ public final class TableCommitter {
     }
 
     private void planFence(TableView view, CommitPlan plan) {
-        if (needsFenceForDrain(view)) {
+        if (needsFenceForDrain(view) || needsFenceForDeletedDeadLetters(view)) {
             plan.requireFence();
         }
         if (deadLetters != null) {
@@ -237,15 +238,25 @@ public final class TableCommitter {
         }
     }
 
-    /** A table that was rolled back is left as it is, because a commit could race with the operator's repair. */
     private boolean needsFenceForDrain(TableView view) {
         return drain != null
                 && drain.appliedRequestCount() == sequencer.getAppliedRequestCount()
-                && view.findVersion()
-                        .map(version -> version.watermarks().values())
-                        .filter(watermarks ->
-                                !watermarks.isEmpty() && watermarks.stream().noneMatch(Watermark::isRolledBack))
-                        .isPresent();
+                && hasIntactWatermarks(view);
+    }
+
+    /** While the jobs are paused, no epoch lowers the head's count of open dead letters. */
+    private boolean needsFenceForDeletedDeadLetters(TableView view) {
+        Map<String, Long> deletedCounts = context.findDeletedDeadLetters.apply(view);
+        return !deletedCounts.isEmpty() && hasIntactWatermarks(view) && view.overstatesOpenDeadLetters(deletedCounts);
+    }
+
+    /** A table that was rolled back is left as it is, because a commit could race with the operator's repair. */
+    private static boolean hasIntactWatermarks(TableView view) {
+        return view.findVersion()
+                .map(version -> version.watermarks().values())
+                .filter(watermarks ->
+                        !watermarks.isEmpty() && watermarks.stream().noneMatch(Watermark::isRolledBack))
+                .isPresent();
     }
 
     private void finishDrain() {

@@ -54,6 +54,9 @@ public record TableVersion(
     public static final String OWNER_TABLE_PROPERTY = "epochsink.owner.table";
     public static final String SOURCE_TIME_PROPERTY = "epochsink.table-source-time";
     public static final String SAVED_THROUGH_PROPERTY = "epochsink.table-saved-through";
+    /** The key of a snapshot's summary that accompanies {@link #SOURCE_TIME_PROPERTY}. */
+    public static final String OPEN_DEAD_LETTERS_KEY = "epochsink.table-open-dead-letters";
+
     public static final Set<String> TIME_PROPERTIES = ImmutableSet.of(SOURCE_TIME_PROPERTY, SAVED_THROUGH_PROPERTY);
 
     /** Describes a version whose only known rollbacks are those of its retained {@code snapshots}. */

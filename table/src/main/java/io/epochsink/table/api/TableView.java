@@ -95,6 +95,11 @@ public interface TableView {
         return OptionalLong.empty();
     }
 
+    /** Returns whether the head counts more open dead letters than a new snapshot with {@code deletedCountsByUuid} would. */
+    default boolean overstatesOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
+        return false;
+    }
+
     /** Returns a value that changes when another client deletes rows of {@code main}; empty if none has. */
     default Optional<String> findDeletionState() {
         return Optional.empty();

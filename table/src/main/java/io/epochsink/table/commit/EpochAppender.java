@@ -90,6 +90,8 @@ public final class EpochAppender {
             Optional<Instant> sourceTime = findSourceTime(epoch.getCheckpoint());
             sourceTime.ifPresent(time -> sourceTimesByJob.put(job.job(), time));
             request.getSourceTime().setJobTimes(job.job(), sourceTime, findSavedThrough(epoch.getCheckpoint()));
+            request.getOpenDeadLetters()
+                    .setSavedCount(job.job(), epoch.getCheckpoint().getTotalDeadLetterCount());
         }
         Map<String, String> summary = Summaries.describeEpochs(
                 epochsByJob, sourceTimesByJob, request.getBase().getJobNames().size());

@@ -5,6 +5,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
 import io.epochsink.protocol.v1.BadRecordPolicy;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
@@ -54,6 +55,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.PropertyUtil;
@@ -199,6 +201,18 @@ public final class LoadedTable implements TableView {
     @Override
     public OptionalLong findReplayedCount(String job, String jobUuid) {
         return ReplayedCounts.findReplayedCount(history, job, jobUuid);
+    }
+
+    @Override
+    public boolean overstatesOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
+        OpenDeadLetters open = new OpenDeadLetters(this);
+        open.setDeletedCounts(deletedCountsByUuid);
+        return Optional.ofNullable(metadata.currentSnapshot())
+                .map(Snapshot::summary)
+                .map(summary -> summary.get(TableVersion.OPEN_DEAD_LETTERS_KEY))
+                .map(Longs::tryParse)
+                .filter(count -> count > open.countDeadLetters())
+                .isPresent();
     }
 
     @Override

@@ -36,6 +36,7 @@ public record ReplayAppender(ObjectStorage storage, ReplayLedger ledger, Executo
                 });
         checkPartitionSpec(request, manifest);
         ReplayWatermark previous = ReplayWatermark.parseProperty(job, entry.getJobUuid(), entry.getPreviousProperty());
+        request.getOpenDeadLetters().addReplayedRows(job, manifest.getAddedRowCount());
         Snapshot snapshot = request.addSnapshot(SnapshotChange.createAppend(
                 List.of(entry.getData()),
                 Map.of(Summaries.REPLAY_BATCH_PREFIX + job, Long.toString(entry.getBatch()))));

@@ -15,6 +15,7 @@ import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.SnapshotChain;
 import io.epochsink.table.api.SnapshotChain.Assertion;
 import io.epochsink.table.api.SnapshotChain.NewSnapshot;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.definition.SortByParser;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.metadata.Acceptances;
@@ -77,6 +78,7 @@ public final class RequestBuilder {
     private final String operationId = UUID.randomUUID().toString();
     private final List<ManifestInfo> baseManifests;
     private final TableSourceTime sourceTime;
+    private final OpenDeadLetters openDeadLetters;
     private final ClientMarkers clientMarkers;
     private final Map<Snapshot, List<ManifestInfo>> snapshots = new LinkedHashMap<>();
     private final Map<String, JobWatermark> watermarks = new TreeMap<>();
@@ -110,6 +112,7 @@ public final class RequestBuilder {
         this.base = base;
         this.manifestLists = manifestLists;
         sourceTime = new TableSourceTime(base);
+        openDeadLetters = new OpenDeadLetters(base);
         this.clientMarkers = clientMarkers;
         head = base.getMetadata().currentSnapshot();
         this.baseManifests = baseManifests;
@@ -151,6 +154,9 @@ public final class RequestBuilder {
         summary.put(Summaries.OPERATION_ID, operationId);
         summary.put(OtherClientRows.SUMMARY_KEY, Long.toString(otherClientRowCount - purgedRowCount));
         sourceTime.addToSummary(summary);
+        if (summary.containsKey(Summaries.TABLE_SOURCE_TIME)) {
+            summary.put(TableVersion.OPEN_DEAD_LETTERS_KEY, Long.toString(openDeadLetters.countDeadLetters()));
+        }
         clientMarkers.addToSummary(summary);
         if (publishedEpochs != null) {
             summary.put(Summaries.PUBLISHED_EPOCHS, Summaries.formatPublishedEpochs(publishedEpochs));
@@ -162,6 +168,16 @@ public final class RequestBuilder {
     /** Changes to the result apply to the snapshots that are added afterwards. */
     TableSourceTime getSourceTime() {
         return sourceTime;
+    }
+
+    /** Changes to the result apply to the snapshots that are added afterwards. */
+    OpenDeadLetters getOpenDeadLetters() {
+        return openDeadLetters;
+    }
+
+    /** Subtracts {@code countsByUuid} from the open dead letters of the snapshots that are added afterwards. */
+    public void setDeletedDeadLetters(Map<String, Long> countsByUuid) {
+        openDeadLetters.setDeletedCounts(countsByUuid);
     }
 
     /** Attributes to other clients the rows that the request removes from data files because those clients deleted them. */

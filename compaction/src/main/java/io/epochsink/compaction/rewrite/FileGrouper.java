@@ -5,6 +5,8 @@ import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.v1.RewriteTask;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Function;
@@ -99,7 +101,7 @@ final class FileGrouper {
                 .flatMap(run -> run.get(0).isPlain()
                         ? packFiles(run, this::estimateFinalBytes)
                         : groupSmallFiles(run)
-                                .map(group -> isActive ? restrictActiveGroup(group) : group)
+                                .flatMap(group -> isActive ? restrictActiveGroup(group) : Stream.of(group))
                                 .filter(group -> group.size() > 1));
     }
 
@@ -122,43 +124,44 @@ final class FileGrouper {
         return LiveFile.sumBytes(staged) < minUnmergedBytes * staged.size();
     }
 
+    /** A group skips only final files of the final size, which join no later group. */
     private Stream<List<LiveFile>> groupSmallFiles(List<LiveFile> files) {
         return packFiles(
                         files.stream()
-                                .filter(file -> !isFinalSize(file.weightBytes(), task))
+                                .filter(file -> file.isPlain() || !isFinalSize(file.weightBytes(), task))
                                 .toList(),
                         LiveFile::weightBytes)
-                .map(group -> dropDominantFiles(group, MIN_GROWTH));
+                .flatMap(group -> splitAtDominantFiles(group, MIN_GROWTH));
     }
 
-    private List<LiveFile> restrictActiveGroup(List<LiveFile> group) {
+    private Stream<List<LiveFile>> restrictActiveGroup(List<LiveFile> group) {
         long totalBytes = sumWeights(group);
         if (isFinalSize(totalBytes, task) || isNegligible(totalBytes)) {
-            return group;
+            return Stream.of(group);
         }
-        List<LiveFile> similar = dropDominantFiles(group, MIN_INTERMEDIATE_GROWTH);
-        return similar.size() >= MIN_INTERMEDIATE_FILE_COUNT ? similar : List.of();
+        return splitAtDominantFiles(group, MIN_INTERMEDIATE_GROWTH)
+                .filter(similar -> similar.size() >= MIN_INTERMEDIATE_FILE_COUNT);
     }
 
-    /** Keeps neighbours in time together, so that the bounds of an output stay narrow. */
+    /** Each group has consecutive files, so that its rows stay in the order of their epochs through later rewrites. */
     private Stream<List<LiveFile>> packFiles(List<LiveFile> files, Function<LiveFile, Long> sizeFunction) {
-        return new BinPacking.ListPacker<LiveFile>(task.getTargetFileBytes(), 2, false)
+        return new BinPacking.ListPacker<LiveFile>(task.getTargetFileBytes(), 1, false)
                 .pack(files, sizeFunction).stream();
     }
 
-    private List<LiveFile> dropDominantFiles(List<LiveFile> group, double minGrowth) {
-        long[] sizes = group.stream().mapToLong(LiveFile::weightBytes).sorted().toArray();
-        long totalBytes = sumWeights(group);
-        for (int index = sizes.length - 1; index > 0; index--) {
-            long maxBytes = sizes[index];
-            if (isNegligible(maxBytes) || totalBytes >= maxBytes * minGrowth) {
-                return group.stream()
-                        .filter(file -> file.weightBytes() <= maxBytes)
-                        .toList();
-            }
-            totalBytes -= maxBytes;
+    /** Returns the runs of consecutive files whose rewrite grows their largest file by {@code minGrowth}. */
+    private Stream<List<LiveFile>> splitAtDominantFiles(List<LiveFile> group, double minGrowth) {
+        if (group.size() < 2) {
+            return Stream.empty();
         }
-        return List.of();
+        LiveFile largest = Collections.max(group, Comparator.comparingLong(LiveFile::weightBytes));
+        if (isNegligible(largest.weightBytes()) || sumWeights(group) >= largest.weightBytes() * minGrowth) {
+            return Stream.of(group);
+        }
+        int index = group.indexOf(largest);
+        return Stream.concat(
+                splitAtDominantFiles(group.subList(0, index), minGrowth),
+                splitAtDominantFiles(group.subList(index + 1, group.size()), minGrowth));
     }
 
     private boolean isNegligible(long sizeBytes) {

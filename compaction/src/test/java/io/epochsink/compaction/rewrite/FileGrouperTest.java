@@ -48,10 +48,32 @@ class FileGrouperTest {
     /** The files are in the order of their epochs, and the output of a group has its rows in one sequence. */
     @Test
     void groupSkipsNoFileThatIsRewrittenLater() {
-        List<List<Long>> groups = groupSizes(10, 300_000, 20);
+        assertThat(groupSizes(10, 300_000, 20)).isEmpty();
+        assertThat(groupSizes(10, 11, 300_000, 20, 21)).containsExactly(List.of(10L, 11L), List.of(20L, 21L));
+    }
+
+    @Test
+    void fileDoesNotFillAnEarlierGroup() {
+        assertThat(groupSizes(TASK, LiveFile.Encoding.PLAIN, 300_000, 300_001, 100_000))
+                .containsExactly(List.of(300_000L), List.of(300_001L, 100_000L));
+    }
+
+    @Test
+    void mergeSkipsNoPlainFileOfTheFinalSize() {
+        RewriteTask merge =
+                TASK.toBuilder().setLevel(CompactionStage.MERGED.getLevel()).build();
+
+        assertThat(groupSizes(merge, LiveFile.Encoding.PLAIN, 10, 11, 400_000, 20, 21))
+                .containsExactly(List.of(10L, 11L), List.of(20L, 21L));
+    }
+
+    /** A deletion, or a larger target size, lets the file in the middle join the output of its neighbours. */
+    @Test
+    void groupSkipsNoFileOfTheFinalSize() {
+        List<List<Long>> groups = groupSizes(10, 400_000, 20);
 
         KnownIssue.expectFailure(
-                "Epochs have uneven sizes", () -> assertThat(groups).doesNotContain(List.of(10L, 20L)));
+                "A file of the final size", () -> assertThat(groups).doesNotContain(List.of(10L, 20L)));
     }
 
     @Test

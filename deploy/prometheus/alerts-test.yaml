@@ -13,6 +13,9 @@ tests:
       - {series: 'epochsink_job_source_lag_seconds{job_name="a"}', values: 3x10 90 3x20}
       - {series: 'epochsink_job_source_time_timestamp_seconds{job_name="a"}', values: 0x5 60+60x25}
       - {series: 'epochsink_job_source_lag_seconds{job_name="paused"}', values: 0+60x30}
+      - {series: 'epochsink_job_saved_epoch{job_name="idle"}', values: 7x30}
+      - {series: 'epochsink_job_phase{job_name="idle", phase="running"}', values: 1x30}
+      - {series: 'epochsink_job_freshness_seconds{job_name="idle"}', values: 1x30}
       - {series: 'epochsink_job_saved_epoch{job_name="paused"}', values: 7x30}
       - {series: 'epochsink_job_phase{job_name="paused", phase="paused"}', values: 1x30}
       - {series: 'epochsink_commit_call_duration_seconds_count{table="t", outcome="conflict"}', values: 0+60x30}

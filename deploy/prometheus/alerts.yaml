@@ -12,10 +12,15 @@ groups:
 
       - alert: EpochsinkJobStalled
         # The saved epoch is replicated, so this also covers a job that changes its owner again and again.
+        # A healthy job with idle_epoch_interval skips epochs, and its idle probes keep its freshness low.
         expr: >-
           max by (job_name) (epochsink_job_saved_epoch)
             == max by (job_name) (epochsink_job_saved_epoch offset 1m)
           unless max by (job_name) (epochsink_job_phase{phase=~"paused|failed"}) == 1
+          unless (
+            max by (job_name) (epochsink_job_freshness_seconds) < 60
+              and max by (job_name) (epochsink_job_phase{phase="running"}) == 1
+              unless max by (job_name) (epochsink_job_blocked) == 1)
         for: 30s
         labels:
           severity: page

@@ -3,7 +3,6 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -161,12 +160,34 @@ class DeletedJobAuditTest extends SequencedTableTest {
     @Test
     void epochThatAPauseHasAbandonedLeavesNoRowUnverified() {
         saveEpochs(1);
-        job.prepareEpoch();
+        PreparedEpoch abandoned = job.prepareEpoch();
         node.alterJob(job, AlterJob.newBuilder().setPaused(true));
-        List<String> lines = listAuditLines();
 
-        KnownIssue.expectFailure(
-                "A job is paused or stops", () -> assertThat(lines).noneMatch(line -> line.contains("NOT VERIFIED")));
+        recordAbandonment(2, abandoned.getClosedAtUnixMs() + 1);
+        assertThat(listAuditLines()).anyMatch(line -> line.contains("NOT VERIFIED"));
+
+        recordAbandonment(2, abandoned.getClosedAtUnixMs());
+        assertThat(listAuditLines()).noneMatch(line -> line.contains("NOT VERIFIED"));
+    }
+
+    @Test
+    void abandonedEpochDoesNotHideItsPredecessorAfterARestore() {
+        saveEpochs(1);
+        String backup = getMetadata(fixture.loadTable()).metadataFileLocation();
+        saveEpochs(1);
+        recordAbandonment(3, job.prepareEpoch().getClosedAtUnixMs());
+        node.close();
+
+        restoreTable(backup);
+
+        assertThat(listAuditLines())
+                .anyMatch(line -> line.contains("NOT VERIFIED") && line.contains("12 records up to epoch 2"));
+    }
+
+    private void recordAbandonment(long epoch, long closeUnixMillis) {
+        fixture.warehouse
+                .recordAbandonedEpoch(job.getState(), epoch, List.of(closeUnixMillis))
+                .join();
     }
 
     /** The audit reads the branch with the missing entry first: it is longer, or the name of its last entry sorts first. */

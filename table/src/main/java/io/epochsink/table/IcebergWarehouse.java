@@ -337,6 +337,13 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
         return resources.uploader().trackUpload(job.getLayout()::getTableUuid, upload);
     }
 
+    @Override
+    public CompletableFuture<Void> recordAbandonedEpoch(JobState job, long epoch, List<Long> closeUnixMillis) {
+        return calls.submitAction(() -> new Ledger(
+                        storage.withProperties(job.getLayout()::getStoragePropertiesList), getLedgerDirectory(job))
+                .writeAbandonedEpoch(epoch, closeUnixMillis));
+    }
+
     /** Returns {@code request} with the UUID and the sequence number of its table. Fails with {@link InvalidJobException} if nothing can be committed to that. */
     public CompletableFuture<TableRequest> bindRequest(TableRequest request) {
         return calls.submitCall(() -> {

@@ -301,6 +301,7 @@ public final class JobCoordinator {
         if (endedPipeline != null) {
             endedPipeline.announceSavedEpochs();
         }
+        epochs.abandonedEpochs.startDueUpload();
         if (proposeFailure() || proposeSchemaRequest()) {
             return;
         }

@@ -8,7 +8,6 @@ import io.epochsink.coordinator.job.context.JobEnvironment;
 import io.epochsink.coordinator.job.context.JobHistory;
 import io.epochsink.coordinator.job.context.JobObserver;
 import io.epochsink.coordinator.job.context.JobSettings;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.BacklogStatus;
 import io.epochsink.protocol.v1.EpochLimit;
@@ -70,10 +69,7 @@ class StallStatusTest {
         JobStatus status = job.coordinator.getStatus();
 
         assertThat(status.getSavedEpoch()).isEqualTo(2);
-        KnownIssue.expectFailure(
-                "A job has a backlog in its writers' logs",
-                () -> assertThat(status.getFreshnessMs())
-                        .isGreaterThanOrEqualTo(job.loop.getUnixMillis() - firstCloseMillis));
+        assertThat(status.getFreshnessMs()).isGreaterThanOrEqualTo(job.loop.getUnixMillis() - firstCloseMillis);
     }
 
     @Test

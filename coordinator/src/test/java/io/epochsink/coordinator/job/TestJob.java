@@ -144,6 +144,8 @@ public final class TestJob implements Warehouse {
     Consumer<JobState.Builder> changeBeforeNextRecord = unused -> {};
 
     final List<CompletedEpoch> writtenEpochs = new ArrayList<>();
+    final List<Map.Entry<Long, List<Long>>> abandonedEpochs = new ArrayList<>();
+    CompletableFuture<Void> abandonmentUpload = CompletableFuture.completedFuture(null);
     final CompletableFuture<Boolean> schemaCheck = new CompletableFuture<>();
     final CompletableFuture<Void> uploadProbe = new CompletableFuture<>();
     public final ReportMemory reportMemory = new ReportMemory(JobSettings.DEFAULTS.reportMemoryBytes());
@@ -210,6 +212,12 @@ public final class TestJob implements Warehouse {
                 .setCheckpoint(epoch.checkpoint().toBuilder().setDigest(ByteString.copyFromUtf8("digest")))
                 .setPreviousDigest(epoch.previous().getDigest())
                 .build());
+    }
+
+    @Override
+    public CompletableFuture<Void> recordAbandonedEpoch(JobState job, long epoch, List<Long> closeUnixMillis) {
+        abandonedEpochs.add(Map.entry(epoch, closeUnixMillis));
+        return abandonmentUpload;
     }
 
     @Override

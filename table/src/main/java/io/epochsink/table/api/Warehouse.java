@@ -7,6 +7,7 @@ import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -76,6 +77,11 @@ public interface Warehouse {
 
     /** Stores the record of what the adopted {@code job} had saved at its deletion. */
     default CompletableFuture<Void> recordDeletion(JobState job) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Stores that the attempts at {@code epoch} with the close times {@code closeUnixMillis} were not prepared, and never will be. */
+    default CompletableFuture<Void> recordAbandonedEpoch(JobState job, long epoch, List<Long> closeUnixMillis) {
         return CompletableFuture.completedFuture(null);
     }
 

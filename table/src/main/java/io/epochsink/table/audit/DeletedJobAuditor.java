@@ -59,9 +59,9 @@ final class DeletedJobAuditor {
      * What the ledger of one job UUID shows beyond its records and its watermark.
      *
      * @param saved a position that is proven to have been saved
-     * @param last an entry that may have been saved
+     * @param lastEpochs the epochs with an entry that may have been saved, in descending order
      */
-    private record LedgerEnd(JobRecord record, Optional<SavedPosition> saved, Optional<LedgerEntry> last) {
+    private record LedgerEnd(JobRecord record, Optional<SavedPosition> saved, Ledger ledger, List<Long> lastEpochs) {
         JobRecord createRecord(SavedPosition position) {
             return new JobRecord(
                     record.generation(), record.identity(), new JobRecord.Event(JobRecord.State.ACTIVE, 0, position));
@@ -120,14 +120,15 @@ final class DeletedJobAuditor {
         LoadedTable latest = current;
         long loadMillis = 0;
         for (LedgerEnd end : ends.values()) {
-            LedgerEntry last = end.last().orElse(null);
-            if (last == null) {
-                continue;
-            }
-            JobRecord record = end.createRecord(SavedPosition.of(PositionReader.toPosition(last, ByteString.EMPTY)));
-            Collection<JobRecord> history = recordsByJob.get(record.job());
-            long deadlineMillis = Math.min(startMillis, last.getClosedAtUnixMs()) + commitTimeout.toMillis();
-            while (lacksRecords(storage, latest, record, history, removedJobs)) {
+            Collection<JobRecord> history = recordsByJob.get(end.record().job());
+            LedgerEntry last = findLastEntry(end).orElse(null);
+            while (last != null) {
+                JobRecord record =
+                        end.createRecord(SavedPosition.of(PositionReader.toPosition(last, ByteString.EMPTY)));
+                if (!lacksRecords(storage, latest, record, history, removedJobs)) {
+                    break;
+                }
+                long deadlineMillis = Math.min(startMillis, last.getClosedAtUnixMs()) + commitTimeout.toMillis();
                 // Only a view from after the deadline proves a late commit.
                 if (loadMillis >= deadlineMillis) {
                     messages.add(
@@ -143,6 +144,7 @@ final class DeletedJobAuditor {
                 Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
                 loadMillis = System.currentTimeMillis();
                 latest = client.loadTable() instanceof LoadedTable loaded ? loaded : latest;
+                last = end.ledger().isAbandoned(last) ? findLastEntry(end).orElse(null) : last;
             }
         }
         return messages;
@@ -232,7 +234,8 @@ final class DeletedJobAuditor {
                                         new LedgerEnd(
                                                 record,
                                                 findSavedPosition(ledger, epochs, knownEpoch),
-                                                isActive(history) ? findLastEntry(ledger, epochs) : Optional.empty()));
+                                                ledger,
+                                                isActive(history) ? epochs : List.of()));
                             },
                             executor));
                 });
@@ -255,12 +258,16 @@ final class DeletedJobAuditor {
                 .orElse(-1);
     }
 
-    /** Returns the attempt with the most records of the first of {@code epochs}, which are in descending order. */
-    private static Optional<LedgerEntry> findLastEntry(Ledger ledger, List<Long> epochs) {
-        return epochs.stream()
-                .limit(1)
-                .flatMap(epoch -> tryRead(() -> ledger.readAttempts(epoch)).orElse(List.of()).stream())
-                .max(Comparator.comparingLong(entry -> entry.getTotalRowCount() + entry.getTotalDeadLetterCount()));
+    /** Returns the attempt with the most records of the last epoch that is not abandoned. Only one epoch can be abandoned. */
+    private static Optional<LedgerEntry> findLastEntry(LedgerEnd end) {
+        return end.lastEpochs().stream()
+                .limit(2)
+                .flatMap(epoch -> tryRead(() -> end.ledger().readAttempts(epoch)).orElse(List.of()).stream()
+                        .filter(entry -> !end.ledger().isAbandoned(entry))
+                        .max(Comparator.comparingLong(
+                                entry -> entry.getTotalRowCount() + entry.getTotalDeadLetterCount()))
+                        .stream())
+                .findFirst();
     }
 
     private static long getWatermarkEpoch(LoadedTable table, JobRecord record) {

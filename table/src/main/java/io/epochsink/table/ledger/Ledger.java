@@ -10,6 +10,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.StoredMessages;
+import io.epochsink.table.v1.AbandonedEpoch;
 import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerFloor;
@@ -47,6 +48,7 @@ public final class Ledger {
     private static final int GZIP_MTIME_OFFSET = 4;
 
     private static final String FLOOR_NAME = "floor";
+    private static final String ABANDONED_NAME = "abandoned";
     private static final Pattern ENTRY_NAME = Pattern.compile("([0-9]{12})-[0-9a-f]+\\.pb\\.gz");
 
     private final ObjectStorage storage;
@@ -231,6 +233,28 @@ public final class Ledger {
                 .setFirstEpoch(firstEpoch)
                 .build();
         storage.putObject(directory + FLOOR_NAME, floor.toByteArray());
+    }
+
+    /** Replaces the record of an earlier abandoned epoch. */
+    public void writeAbandonedEpoch(long epoch, List<Long> closeUnixMillis) {
+        AbandonedEpoch abandoned = AbandonedEpoch.newBuilder()
+                .setFormatVersion(StoredMessages.FORMAT_VERSION)
+                .setEpoch(epoch)
+                .addAllClosedAtUnixMs(closeUnixMillis)
+                .build();
+        storage.putObject(directory + ABANDONED_NAME, abandoned.toByteArray());
+    }
+
+    /** Returns whether it is proven that {@code entry} was never committed. A missing or damaged record proves nothing. */
+    public boolean isAbandoned(LedgerEntry entry) {
+        try {
+            AbandonedEpoch abandoned = AbandonedEpoch.parseFrom(storage.getObject(directory + ABANDONED_NAME));
+            return abandoned.getFormatVersion() <= StoredMessages.FORMAT_VERSION
+                    && abandoned.getEpoch() == entry.getEpoch()
+                    && abandoned.getClosedAtUnixMsList().contains(entry.getClosedAtUnixMs());
+        } catch (NotFoundException | InvalidProtocolBufferException e) {
+            return false;
+        }
     }
 
     /** Returns the reference that the chain of {@code start} has at {@code epoch}, in O(log distance) reads. */

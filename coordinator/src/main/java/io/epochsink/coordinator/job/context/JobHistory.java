@@ -38,6 +38,8 @@ public final class JobHistory {
     private long refusalSecondNanos;
     private int refusalCountInSecond;
     private long lastSavedCloseNanos;
+    /** Every record that a writer had read by this time is saved. */
+    private long caughtUpNanos;
 
     /** Whether {@link #lastSavedCloseNanos} lacks the idle probes of an earlier owner, which are not replicated. */
     private boolean mayLackIdleProbes;
@@ -50,6 +52,7 @@ public final class JobHistory {
         long nowMillis = loop.getUnixMillis();
         long ageMillis = Math.max(0, nowMillis - estimateSavedCloseMillis(state).orElse(nowMillis));
         lastSavedCloseNanos = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+        caughtUpNanos = lastSavedCloseNanos;
         mayLackIdleProbes = state.getSpec().getIdleEpochIntervalMs() > 0 && state.getPreparedCount() == 0;
     }
 
@@ -119,6 +122,21 @@ public final class JobHistory {
     /** Records that no member had an unsaved record at {@code nanos}. */
     public void recordIdleUntil(long nanos) {
         lastSavedCloseNanos = nanos;
+        caughtUpNanos = nanos;
+    }
+
+    /**
+     * Takes a saved epoch. If a limit has shortened it, records from before its close can remain in the writers' logs, and only
+     * the saved-through time of {@code completeness} bounds their age.
+     */
+    public void recordSavedRecords(long closedNanos, boolean isShortened, Completeness completeness) {
+        if (!isShortened) {
+            caughtUpNanos = closedNanos;
+        } else if (completeness.hasSavedThroughUnixMs()) {
+            long ageMillis = Math.max(0, loop.getUnixMillis() - completeness.getSavedThroughUnixMs());
+            long savedThroughNanos = loop.getNanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+            caughtUpNanos = savedThroughNanos - caughtUpNanos > 0 ? savedThroughNanos : caughtUpNanos;
+        }
     }
 
     public void recordSavedEpoch(EpochTimeline.Builder epoch, long closedNanos, String lastReporter) {
@@ -126,7 +144,9 @@ public final class JobHistory {
             lastSavedCloseNanos = closedNanos;
         }
         mayLackIdleProbes = false;
-        EpochTimeline timeline = epoch.setFreshnessMs(getFreshness().toMillis()).build();
+        EpochTimeline timeline = epoch.setFreshnessMs(
+                        loop.getElapsed(lastSavedCloseNanos).toMillis())
+                .build();
         lastSavedCloseNanos = closedNanos;
         epochs.add(timeline);
         if (timeline.getPreparedMicros() - timeline.getClosedMicros() >= LATE_PREPARE_MICROS) {
@@ -154,6 +174,6 @@ public final class JobHistory {
     }
 
     private Duration getFreshness() {
-        return loop.getElapsed(lastSavedCloseNanos);
+        return loop.getElapsed(caughtUpNanos);
     }
 }

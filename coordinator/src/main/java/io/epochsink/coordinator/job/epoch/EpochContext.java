@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 /** What the epochs of all rounds of one job coordinator share. */
 public final class EpochContext {
     public final DelayMonitor delayMonitor;
+    public final AbandonedEpochs abandonedEpochs;
     final CloseSchedule schedule;
     final JobBudget budget;
     final EpochWindow window;
@@ -34,6 +35,7 @@ public final class EpochContext {
                 context.environment.settings().extraUploadsPerSecond()
                         * (context.getJob().getSpec().getEpochIntervalMs() / 1_000.0));
         delayMonitor = new DelayMonitor(context);
+        abandonedEpochs = new AbandonedEpochs(context);
         window = new EpochWindow(context.loop);
     }
 

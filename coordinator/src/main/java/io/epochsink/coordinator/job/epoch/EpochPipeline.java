@@ -21,6 +21,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Progress;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.table.api.CompletedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -344,11 +345,12 @@ public final class EpochPipeline {
         JobState job = hashes.isEmpty()
                 ? alignedJob
                 : alignedJob.toBuilder().putAllFirstLinesHashes(hashes).build();
+        CompletedEpoch completed = epoch.createCompletedEpoch(job, lastPrepared, reports);
+        epochs.abandonedEpochs.recordAttempt(round, epoch.number, completed.closedAtUnixMillis());
         return context.environment
                 .warehouse()
                 .writeEpoch(
-                        epoch.createCompletedEpoch(job, lastPrepared, reports)
-                                .withExtraRequestCount(epochs.budget.getExtraRequestCount()),
+                        completed.withExtraRequestCount(epochs.budget.getExtraRequestCount()),
                         encoded -> context.loop.execute(() -> epochs.onEpochEncoded(encoded)));
     }
 
@@ -375,6 +377,7 @@ public final class EpochPipeline {
                 saved.setCommitSteps(context.getJob().getCommitSteps());
             }
             context.history.recordSavedEpoch(saved.completeTimeline(), saved.closedNanos, saved.getLastReporter());
+            context.history.recordSavedRecords(saved.closedNanos, !saved.limits.isEmpty(), committed.getCompleteness());
             epochs.delayMonitor.recordSavedEpoch(saved);
         }
         progress.setSavedEpoch(committed.getEpoch());

@@ -252,7 +252,7 @@ public final class TableMaintenance {
                 version.snapshots().size() > 1 || version.lastSequenceNumber().value() == 0;
         boolean hidesHistory = !showsHistory && version.lastSequenceNumber().value() > 1;
         deletionBlocker = hidesHistory && damage.isEmpty()
-                ? "The catalog does not return earlier snapshots, so the files that it may retain are unknown"
+                ? "The catalog does not return earlier snapshots, or another client has expired them all. Until it returns two, the files that it may retain are unknown"
                 : damage;
         if (hidesHistory && damage.isEmpty() && ownerBlocker.isEmpty()) {
             planners.orphans().advanceDeadLetterRemoval(view, settings.cleanup());

@@ -1,0 +1,57 @@
+package io.epochsink.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.RoundStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The round ends while the ledger entry of epoch 1 is stored. */
+class AbandonedEpochTest {
+    private final TestJob job = new TestJob();
+
+    @Test
+    void pauseBeforeThePreparationIsRecordedOnce() {
+        job.changeBeforeNextRecord = AbandonedEpochTest::pauseJob;
+        sendReports();
+        job.loop.advance(Duration.ofSeconds(20));
+
+        assertThat(job.getJob().getPreparedList()).isEmpty();
+        assertThat(job.abandonedEpochs)
+                .containsExactly(Map.entry(1L, List.of(job.writtenEpochs.get(0).closedAtUnixMillis())));
+    }
+
+    @Test
+    void preparedEpochIsNotAbandoned() {
+        sendReports();
+        job.changeJob(AbandonedEpochTest::pauseJob);
+
+        assertThat(job.getJob().getPreparedList()).hasSize(1);
+        assertThat(job.abandonedEpochs).isEmpty();
+    }
+
+    @Test
+    void failedUploadIsRepeated() {
+        job.abandonmentUpload = CompletableFuture.failedFuture(new IllegalStateException("Storage is unavailable"));
+        job.changeBeforeNextRecord = AbandonedEpochTest::pauseJob;
+        sendReports();
+
+        job.abandonmentUpload = CompletableFuture.completedFuture(null);
+        job.loop.advance(Duration.ofSeconds(20));
+
+        assertThat(job.abandonedEpochs).hasSize(2);
+    }
+
+    private void sendReports() {
+        job.first.sendReport(job.first.createReport());
+        job.second.sendReport(job.second.createReport());
+    }
+
+    private static void pauseJob(JobState.Builder state) {
+        state.setPaused(true).setRoundStatus(RoundStatus.ROUND_STATUS_ENDED);
+    }
+}

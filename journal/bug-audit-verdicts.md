@@ -29,7 +29,7 @@
   The former expected failure asked for that second stop. Its replacement requires that status names both snapshots before the acceptance.
 - **Reading an expired deletion from earlier metadata files** would give `OK` in place of `NOT VERIFIED`. It was not built, because it puts an unbounded number of reads into the commit path.
 - **A record after each commit** would decide the last epochs of a forgotten job, at one more upload before each "saved".
-- **Lost counts for each job in each summary** would also correct `table status` after an undone rollback. That remains a known issue.
+- **Lost counts for each job in each summary** would also correct `table status` after an undone rollback. Status [compares the totals](bug-status-of-dead-letters-and-rollbacks.md) instead.
 
 **Cost.** Scripts that treat every other code than 0 as a failure now stop at `NOT VERIFIED`. An audit waits for the epochs in flight, and up to 30 s for one that a pause or a stop has abandoned, which is then `NOT VERIFIED` until the job continues.
 Three tests expected success from an audit with `NOT VERIFIED`, and now expect that verdict. `bench` checks each row itself, and still accepts it.

@@ -39,6 +39,19 @@ def test_lagging_voter_elects_added_voter(start_cluster):
     assert wait_until(lambda: cluster.are_nodes_ready(["c0", "c3"]), 30)
 
 
+def test_removed_owner_exports_no_age_of_its_job(start_cluster):
+    cluster = start_cluster(coordinator_count=3)
+    start_job(cluster)
+    owner = next(name for name, node in cluster.get_nodes().items() if node.get("jobs"))
+    assert cluster.read_metric(owner, "job_freshness_seconds") is not None
+
+    cluster.run_command("node", "remove", owner)
+    wait_for_precondition(lambda: cluster.read_metric(owner, "node_ready") == 0, f"{owner} without a quorum")
+
+    assert cluster.read_metric(owner, "job_freshness_seconds") is None
+    assert cluster.read_metric(owner, "job_source_lag_seconds") is None
+
+
 def test_disk_of_single_voter_changes_no_table_of_grown_cluster(cluster):
     start_job(cluster, table_properties={"epochsink.maintenance.enabled": "false"})
     disk, backup = cluster.directory / "c0/raft", cluster.directory / "backup"

@@ -158,6 +158,9 @@ final class StatusText {
                                 job.getSavedEpoch(),
                                 formatCount(job.getSavedRowCount()),
                                 formatCount(job.getDeadLetterCount())));
+        if (committer.containsLostEpochs(job.getJobUuid())) {
+            table.addRow("Rolled back", "main " + committer.getLostEpochsOrThrow(job.getJobUuid()));
+        }
         if (job.getDeadLetterCount() > 0) {
             table.addRow("Open dead letters", formatOpenDeadLetters(job));
         }

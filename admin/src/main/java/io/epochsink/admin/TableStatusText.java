@@ -33,6 +33,9 @@ final class TableStatusText {
         if (status.getTasksCount() == 0) {
             return text.toString();
         }
+        if (!status.getIsDeadLetterTable()) {
+            addCompleteness(text, status);
+        }
         addContent(text, status);
         List<String> sections = new ArrayList<>(List.of(text.toString(), formatTasks(status)));
         if (status.hasDeadLetterTable()) {
@@ -41,11 +44,14 @@ final class TableStatusText {
         return String.join("\n\n", sections);
     }
 
-    private static void addContent(TextTable text, TableStatus status) {
+    private static void addCompleteness(TextTable text, TableStatus status) {
         text.addRow("Complete until", CompletenessText.formatSourceTime(status));
         text.addRow("Saved through", replaceEmpty(status.getSavedThrough(), "unknown"));
         text.addRow("Open dead letters", CompletenessText.formatOpenDeadLetters(status));
         CompletenessText.formatLostDeadLetters(status).ifPresent(lost -> text.addRow("Lost dead letters", lost));
+    }
+
+    private static void addContent(TextTable text, TableStatus status) {
         text.addRow("Live files", formatCount(status.getLiveFileCount()));
         text.addRow(
                 "Compaction backlog",

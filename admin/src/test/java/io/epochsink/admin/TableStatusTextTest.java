@@ -28,6 +28,15 @@ class TableStatusTextTest {
     }
 
     @Test
+    void showsNoCompletenessOfADeadLetterTable() {
+        status.setIsDeadLetterTable(true).addTasksBuilder().setName("expiry");
+
+        assertThat(TableStatusText.formatTable(status.build()))
+                .contains("Live files")
+                .doesNotContain("Complete until", "Open dead letters");
+    }
+
+    @Test
     void showsNoFiguresIfTheCommitterDoesNotAnswer() {
         status.setBlockedBy("The table's committer on node c1 does not answer");
 

@@ -9,12 +9,14 @@ import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.deadletter.DeadLetterBudget;
 import io.epochsink.table.deadletter.DeletedRowCounter;
+import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.SupersededEpochs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.DataFile;
@@ -88,6 +90,76 @@ class ChangedDeadLetterTableTest extends SequencedTableTest {
         waitForDeletedCount(4 - replayedCount);
         assertThat(getCounts().getSavedCount()).isEqualTo(4);
         assertThat(getCounts().getReplayedCount()).isEqualTo(replayedCount);
+    }
+
+    @Test
+    void deadLettersOfADroppedTableCountAsDeletedOnceTheirLedgerEntryIsTrimmed() {
+        publishEpoch();
+        String entryLocation = Ledger.getEntryLocation(job.getCheckpoint());
+        saveEpochs(1);
+        restartNode(() -> {
+            Ledger.openAt(fixture.storage, entryLocation).writeFloor(2);
+            fixture.storage.deleteObjects(List.of(entryLocation));
+            fixture.externalCatalog.dropTable(TableIdentifier.parse(DEAD_LETTER_TABLE), false);
+            fixture.warehouse.createOrValidateTable(job.getState().getSpec()).join();
+        });
+
+        waitForDeletedCount(2);
+
+        assertThat(node.getTableStatus().getUnpublishedDeadLetterCount()).isZero();
+        assertThat(node.getTableStatus().getDeadLetterTable().getIsDeadLetterTable())
+                .isTrue();
+    }
+
+    @Test
+    void deadLettersAreNoLongerLostOnceTheirRollbackIsUndone() {
+        long targetId = publishEpoch();
+        long originalId = publishEpoch();
+        restartNode(() -> {
+            fixture.storage.deleteObjects(
+                    fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()));
+            setHead(targetId);
+        });
+        TableFixture.waitUntil("2 dead letters are lost", () -> getCounts().getLostCount() == 2);
+        waitForDeletedCount(2);
+
+        setHead(originalId);
+
+        waitForDeletedCount(0);
+        assertThat(getCounts().getLostCount()).isZero();
+    }
+
+    @Test
+    void quietTableGetsASecondSnapshotAfterAnotherClientHasExpiredItsHistory() {
+        long firstId = publishEpoch();
+        publishEpoch();
+
+        fixture.loadDeadLetterTable()
+                .expireSnapshots()
+                .expireSnapshotId(firstId)
+                .cleanExpiredFiles(false)
+                .commit();
+
+        TableFixture.waitUntil(
+                "the table has two snapshots",
+                () -> getMetadata(fixture.loadDeadLetterTable()).snapshots().size() == 2);
+        assertThat(readDeadLetterEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+    }
+
+    @Test
+    void statusNamesTheRowsOfAnAcceptedRollback() {
+        long targetId = fixture.loadTable().currentSnapshot().snapshotId();
+        saveEpochs(2);
+        restartNode(() -> {
+            fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+            assertThat(committer.acceptRollback(targetId)).isEmpty();
+        });
+
+        TableFixture.waitUntil(
+                "the status names 12 lost rows",
+                () -> node.getTableStatus()
+                        .getLostEpochsOrDefault(job.getState().getUuid(), "")
+                        .endsWith("epochs 1 to 2 of job parcels, with 12 rows"));
     }
 
     /** The row count of a replay watermark omits the offsets that release 0.2.0 replayed. */

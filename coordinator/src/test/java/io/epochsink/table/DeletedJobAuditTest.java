@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -182,6 +183,18 @@ class DeletedJobAuditTest extends SequencedTableTest {
 
         assertThat(listAuditLines())
                 .anyMatch(line -> line.contains("NOT VERIFIED") && line.contains("12 records up to epoch 2"));
+    }
+
+    @Test
+    void epochThatAFailedOwnerHasStoredLeavesNoRowUnverified() {
+        saveEpochs(1);
+        restartNode(job::prepareEpoch);
+        node.alterJob(job, AlterJob.newBuilder().setPaused(true));
+        List<String> lines = listAuditLines();
+
+        KnownIssue.expectFailure(
+                "A job's owner fails while it stores an epoch",
+                () -> assertThat(lines).noneMatch(line -> line.contains("NOT VERIFIED")));
     }
 
     private void recordAbandonment(long epoch, long closeUnixMillis) {

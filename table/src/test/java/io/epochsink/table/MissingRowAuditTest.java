@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.table.audit.AuditCommand;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.tablesim.api.Fault;
@@ -138,6 +139,9 @@ class MissingRowAuditTest extends SimulatedTableTest {
         committer.commitEpoch(job);
 
         assertMissingRowCount(6);
+        String output = runAudit();
+        KnownIssue.expectFailure(
+                "Another client expires its deletion", () -> assertThat(output).doesNotContain("NOT VERIFIED"));
     }
 
     @Test

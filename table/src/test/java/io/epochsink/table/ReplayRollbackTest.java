@@ -47,6 +47,21 @@ class ReplayRollbackTest extends SimulatedTableTest {
         replaySnapshotId = getHeadId();
     }
 
+    @Test
+    void deadLettersOfAJobThatHasLostAllEpochsAreNotReplayed() {
+        long fenceId = fixture.loadTable().snapshot(epochSnapshotId).parentId();
+        fixture.loadTable().manageSnapshots().rollbackTo(fenceId).commit();
+        assertThat(committer.acceptRollback(fenceId)).isEmpty();
+
+        committer.commitRequest(stageReplay());
+        assertThat(isReplayed()).isFalse();
+
+        committer.commitEpoch(job);
+        LoadedTable table = (LoadedTable) committer.loadTable();
+        assertThat(table.lacksAllEpochsUpTo(job.getState().getUuid(), 1)).isTrue();
+        assertThat(table.lacksAllEpochsUpTo(job.getState().getUuid(), 2)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void cherryPickedBatchCountsUntilItsCopyIsRolledBack(boolean commitsBeforeCherryPick) {

@@ -33,7 +33,8 @@ final class StatusGauges implements MultiCollector {
     /** A job for which {@code reader} returns NaN has no series. */
     private record JobGauge(String name, String help, ToDoubleFunction<JobStatus> reader) {}
 
-    private static final List<JobGauge> JOB_GAUGES = List.of(
+    /** They grow on a node that was removed or cut off, while another node saves the job. */
+    private static final List<JobGauge> AGE_GAUGES = List.of(
             new JobGauge(
                     "freshness_seconds",
                     "The age of the oldest record that can be unsaved.",
@@ -41,7 +42,9 @@ final class StatusGauges implements MultiCollector {
             new JobGauge(
                     "source_lag_seconds",
                     "The age of the saved-through time; a lower bound until the job has one.",
-                    job -> job.hasSourceLagMs() ? job.getSourceLagMs() / 1e3 : Double.NaN),
+                    job -> job.hasSourceLagMs() ? job.getSourceLagMs() / 1e3 : Double.NaN));
+
+    private static final List<JobGauge> JOB_GAUGES = List.of(
             new JobGauge(
                     "source_lag_offsets",
                     "The offsets that the source has beyond the saved epoch.",
@@ -138,7 +141,10 @@ final class StatusGauges implements MultiCollector {
                         createGauge("cluster_live_members", "Members that can own jobs.", state.getNodesCount()))
                 .metricSnapshot(createPhaseGauge(jobs))
                 .metricSnapshot(createBlockerGauge(jobs));
-        for (JobGauge gauge : Iterables.concat(JOB_GAUGES, List.of(createSourceTimeGauge(state)))) {
+        for (JobGauge gauge : Iterables.concat(
+                raft.blockedBy().isEmpty() ? AGE_GAUGES : List.<JobGauge>of(),
+                JOB_GAUGES,
+                List.of(createSourceTimeGauge(state)))) {
             GaugeSnapshot.Builder snapshot =
                     GaugeSnapshot.builder().name("epochsink_job_" + gauge.name).help(gauge.help);
             jobs.stream()

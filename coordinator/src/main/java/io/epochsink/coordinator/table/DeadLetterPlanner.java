@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -44,6 +45,9 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
 
     /** The load that shows the created table, or the changes before {@link #reloadTable}. */
     private long loadNumber;
+
+    /** The only snapshot of the table when a second was last requested; empty once a load has shown two. */
+    private OptionalLong fencedHeadId = OptionalLong.empty();
 
     private String watermarkError = "";
     private boolean hasIncompleteEarlierJob;
@@ -81,6 +85,13 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
             return Optional.empty();
         }
         List<CommitIntent.JobDeadLetters> backlog = planJobs(publishedView);
+        if (base.filter(this::needsSecondSnapshot).isPresent() && backlog.isEmpty() && isComplete()) {
+            fencedHeadId = OptionalLong.of(view.getHeadSnapshotId());
+            return Optional.of(new CommitIntent.Fence(Map.of()));
+        }
+        if (base.filter(version -> version.snapshots().size() > 1).isPresent()) {
+            fencedHeadId = OptionalLong.empty();
+        }
         if (backlog.isEmpty() || !context.loader.hasLoaded(loadNumber)) {
             return Optional.empty();
         }
@@ -139,6 +150,16 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 || (watermarkError.isEmpty() && publication != null && publication.isCompleteUpTo(committed));
     }
 
+    /** Returns whether {@code view} has no dead letter of the job and can get none up to {@code committed}, as after a drop with a trimmed ledger. */
+    boolean isUnpublishable(TableView view, String job, Watermark committed) {
+        return view.equals(publishedView)
+                && view.findVersion().isPresent()
+                && view.findWatermark(job)
+                        .filter(published -> published.jobUuid().equals(committed.jobUuid()))
+                        .isEmpty()
+                && isPublished(job, committed);
+    }
+
     /** Returns the request that points the main table's writers to a new dead-letter table. */
     Optional<TableRequest> findMissingLink() {
         return findVersion(context)
@@ -178,6 +199,8 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 .sum();
         return removedCount
                 + getWatermarks(main).entrySet().stream()
+                        .filter(job ->
+                                publishedView == null || !isUnpublishable(publishedView, job.getKey(), job.getValue()))
                         .mapToLong(job -> {
                             Watermark committed = job.getValue();
                             Watermark published = stored.get(job.getKey());
@@ -244,6 +267,22 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
         } catch (InvalidJobException unreadable) {
             return Optional.of(String.valueOf(unreadable.getMessage()));
         }
+    }
+
+    /**
+     * Maintenance deletes files only while a load shows two snapshots. If the catalog returns those of the main table, another
+     * client has expired the others.
+     */
+    private boolean needsSecondSnapshot(TableVersion deadLetters) {
+        return deadLetters.snapshots().size() == 1
+                && deadLetters.lastSequenceNumber().value() > 1
+                && fencedHeadId.orElse(deadLetters.headSnapshotId()) == deadLetters.headSnapshotId()
+                && isLinked(deadLetters)
+                && !deadLetters.watermarks().isEmpty()
+                && deadLetters.watermarks().values().stream().noneMatch(Watermark::isRolledBack)
+                && findVersion(main)
+                        .filter(version -> version.snapshots().size() > 1)
+                        .isPresent();
     }
 
     private boolean isValidated(TableVersion deadLetters) {

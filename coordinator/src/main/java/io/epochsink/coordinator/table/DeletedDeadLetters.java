@@ -1,10 +1,12 @@
 package io.epochsink.coordinator.table;
 
+import com.google.common.collect.Maps;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.DeadLetterCounts;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,13 +23,15 @@ final class DeletedDeadLetters {
 
     private final CommitContext main;
     private final CommitContext context;
+    private final DeadLetterPlanner planner;
     private final CallSlot scans;
     private List<TableView> checkedViews = List.of();
     private @Nullable Inputs scannedInputs;
     private Map<String, Long> countsByJobUuid = Map.of();
 
     /** {@code context} is that of the dead-letter table. */
-    DeletedDeadLetters(CommitContext main, CommitContext context) {
+    DeletedDeadLetters(CommitContext main, CommitContext context, DeadLetterPlanner planner) {
+        this.planner = planner;
         this.main = main;
         this.context = context;
         scans = new CallSlot(context.createPlannerContext(), "count the deleted dead letters");
@@ -54,21 +58,43 @@ final class DeletedDeadLetters {
         }
     }
 
-    /** Returns, by job UUID, the counts of the last scan if they are valid for the replays of {@code mainView}. */
+    /** Returns, by job UUID, the counts above 0 that are known to be valid for the replays of {@code mainView}. */
     Map<String, Long> findCounts(TableView mainView) {
-        return countsByJobUuid.values().stream().anyMatch(count -> count > 0)
-                        && findSettledView()
-                                .flatMap(view -> findInputs(view, mainView))
-                                .filter(current -> current.equals(scannedInputs))
-                                .isPresent()
-                ? countsByJobUuid
-                : Map.of();
+        TableView view = findSettledView().orElse(null);
+        if (view == null || mainView.findVersion().isEmpty()) {
+            return Map.of();
+        }
+        Map<String, Long> counts = new HashMap<>(Maps.filterValues(countsByJobUuid, count -> count > 0));
+        if (!counts.isEmpty()
+                && findInputs(view, mainView)
+                        .filter(current -> current.equals(scannedInputs))
+                        .isEmpty()) {
+            counts.clear();
+        }
+        mainView.getVersion()
+                .watermarks()
+                .forEach((job, committed) -> countUnpublishable(view, mainView, job)
+                        .ifPresent(count -> counts.put(committed.jobUuid(), count)));
+        return counts;
+    }
+
+    private Optional<Long> countUnpublishable(TableView view, TableView mainView, String job) {
+        return mainView.findVersion()
+                .map(version -> version.watermarks().get(job))
+                .filter(committed -> committed.deadLetterCount() > 0 && planner.isUnpublishable(view, job, committed))
+                .map(committed -> committed.deadLetterCount()
+                        - mainView.findReplayedCount(job, committed.jobUuid()).orElse(0))
+                .filter(count -> count > 0);
     }
 
     /** Adds each known count to the job's entry in {@code status}. */
     void populateStatus(TableStatus.Builder status) {
+        boolean hasRegainedRows = Optional.ofNullable(context.loader.getView())
+                .filter(TableView::hasRegainedLostDeadLetters)
+                .isPresent();
         Map.copyOf(status.getDeadLettersMap()).forEach((job, counts) -> {
-            DeadLetterCounts.Builder completed = counts.toBuilder().setLostCount(countLostRows(job, counts));
+            DeadLetterCounts.Builder completed =
+                    counts.toBuilder().setLostCount(hasRegainedRows ? 0 : countLostRows(job, counts));
             findCount(job, counts).ifPresent(completed::setDeletedCount);
             status.putDeadLetters(job, completed.build());
         });
@@ -87,6 +113,10 @@ final class DeletedDeadLetters {
         TableView view = findSettledView().orElse(null);
         if (view == null || mainView == null) {
             return Optional.empty();
+        }
+        Optional<Long> unpublishableCount = countUnpublishable(view, mainView, job);
+        if (unpublishableCount.isPresent()) {
+            return unpublishableCount;
         }
         Watermark published = view.getVersion().watermarks().get(job);
         if ((view.findDeletionState().isEmpty()

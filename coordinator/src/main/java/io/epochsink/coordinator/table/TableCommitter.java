@@ -186,7 +186,7 @@ public final class TableCommitter {
                         planner,
                         describeJobs((job, watermark) -> 0, planner::isPublished),
                         sequencer::chainsSnapshots),
-                new DeletedDeadLetters(context, deadLetterContext));
+                new DeletedDeadLetters(context, deadLetterContext, planner));
     }
 
     /** A job gets a watermark in the dead-letter table only with its first published dead letter. */

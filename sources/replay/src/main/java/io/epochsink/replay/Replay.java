@@ -38,6 +38,7 @@ final class Replay {
         /** Also if its schema or its Kafka metadata is gone. */
         INCOMPLETE,
         SUPERSEDED,
+        INPUT_RELEASED,
         UNKNOWN_ORIGIN,
         MAYBE_ROLLED_BACK,
         OTHER_SCHEMA_FILE
@@ -83,6 +84,8 @@ final class Replay {
                 results.add(Result.SUPERSEDED);
             } else if (target.isReplayed(letter)) {
                 results.add(target.isUncertain(letter) ? Result.MAYBE_ROLLED_BACK : Result.SAVED_EARLIER);
+            } else if (target.isInputReleased(letter)) {
+                results.add(Result.INPUT_RELEASED);
             } else if (!DeadLetterReason.isWholeRecord(
                     letter.reason(), letter.value().remaining())) {
                 results.add(Result.INCOMPLETE);

@@ -200,6 +200,10 @@ public final class ReplayCommand implements Callable<Integer> {
                     results.count(Replay.Result.SUPERSEDED));
         }
         checkState(
+                !results.contains(Replay.Result.INPUT_RELEASED),
+                "%s dead letters were skipped, because a rollback has removed their epochs and all earlier ones of the job, so another job may save those records; read them from the source with a new job, and delete them from the dead-letter table",
+                results.count(Replay.Result.INPUT_RELEASED));
+        checkState(
                 !results.contains(Replay.Result.MAYBE_ROLLED_BACK),
                 "%s dead letters were skipped, because they were saved earlier and the table's history does not show whether that was rolled back; if the table has their rows, run epochsink table confirm-replays TABLE",
                 results.count(Replay.Result.MAYBE_ROLLED_BACK));

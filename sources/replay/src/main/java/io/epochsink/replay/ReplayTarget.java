@@ -119,6 +119,11 @@ final class ReplayTarget {
         return requireNonNull(index).getOffsets().containsOffset(letter.slice(), letter.offset());
     }
 
+    /** Returns whether a rollback has removed the epoch of {@code letter} and all before it, so that another job may save its record. */
+    boolean isInputReleased(DeadLetter letter) {
+        return table.lacksAllEpochsUpTo(watermark.jobUuid(), letter.epoch());
+    }
+
     /** Returns whether the batch that saved {@code letter} may be rolled back, and the snapshots that would show it have expired. */
     boolean isUncertain(DeadLetter letter) {
         return requireNonNull(index).getUncertainOffsets().containsOffset(letter.slice(), letter.offset());

@@ -100,6 +100,15 @@ public interface TableView {
         return false;
     }
 
+    default boolean isDeadLetterTable() {
+        return false;
+    }
+
+    /** Returns, by job UUID, what accepted rollbacks have removed, as a predicate for the subject "main". */
+    default Map<String, String> describeLostEpochs() {
+        return Map.of();
+    }
+
     /** Returns a value that changes when another client deletes rows of {@code main}; empty if none has. */
     default Optional<String> findDeletionState() {
         return Optional.empty();
@@ -108,6 +117,11 @@ public interface TableView {
     /** Returns, for a dead-letter table, how many dead letters up to the job's watermark it has not received, because their staged files were deleted. */
     default long countLostDeadLetters(String job) {
         return 0;
+    }
+
+    /** Returns whether the head shows that {@code main} has every dead letter of {@link #countLostDeadLetters}, as after an undone rollback. */
+    default boolean hasRegainedLostDeadLetters() {
+        return false;
     }
 
     /** Returns whether the job's watermark has a saved-through time. */

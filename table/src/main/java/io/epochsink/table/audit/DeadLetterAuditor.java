@@ -13,7 +13,6 @@ import io.epochsink.table.deadletter.DeadLetterLedger;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
-import io.epochsink.table.metadata.SupersededEpochs;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -53,10 +52,7 @@ final class DeadLetterAuditor {
         });
     }
 
-    /**
-     * Returns the dead letters that the watermarks of {@code deadLetters} count as lost if {@code main} has all of them, and
-     * otherwise 0. A watermark keeps the loss of a rollback that is undone, and epochsink's snapshots then add that many more rows.
-     */
+    /** Returns the dead letters that the watermarks of {@code deadLetters} count as lost if {@code main} has all of them, and otherwise 0. */
     static long countRegainedRows(ObjectStorage storage, LoadedTable deadLetters) {
         long lostCount = deadLetters.getWatermarks().keySet().stream()
                 .mapToLong(deadLetters::countLostDeadLetters)
@@ -67,20 +63,9 @@ final class DeadLetterAuditor {
         ManifestLists lists = ManifestLists.createStrictReader(storage);
         long rowCount = Manifests.sumDataManifests(
                 lists.readHead(deadLetters.getName(), deadLetters.getMetadata()), ManifestCounts::countLiveRows);
-        long surplusCount = rowCount
-                - deadLetters.countWatermarkRows()
-                - deadLetters.countOtherClientRows(rowCount, lists)
-                - countSupersededRows(deadLetters)
-                - LiveFileAuditor.countSurplusDeadLetters(deadLetters);
-        return surplusCount == lostCount ? lostCount : 0;
-    }
-
-    /** The watermarks of a dead-letter table do not count the rows of replaced jobs and superseded epochs. */
-    static long countSupersededRows(LoadedTable table) {
-        return table.getJobNames().stream()
-                .mapToLong(job ->
-                        SupersededEpochs.readFrom(table.getMetadata(), job).countRows())
-                .sum();
+        return deadLetters.hasRegainedLostRows(rowCount - deadLetters.countOtherClientRows(rowCount, lists))
+                ? lostCount
+                : 0;
     }
 
     private static void checkRowCount(

@@ -395,7 +395,7 @@ public final class TableAuditor {
         // The rows that another client adds to a dead-letter table can be duplicates, which no ledger shows.
         long addedCount = DeadLetterTable.hasAllColumns(table.getMetadata().schema())
                 ? Math.max(-unexplainedCount, files.externalRowCount())
-                        - DeadLetterAuditor.countSupersededRows(table)
+                        - table.countSupersededRows()
                         - DeadLetterAuditor.countRegainedRows(storage, table)
                         - surplusCount
                 : -unexplainedCount;

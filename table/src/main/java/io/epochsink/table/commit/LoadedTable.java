@@ -35,6 +35,7 @@ import io.epochsink.table.metadata.OtherClientRows;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.ReplayedCounts;
 import io.epochsink.table.metadata.SourceTimeEdits;
+import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.migration.UnrecordedEarlierJobs;
@@ -51,11 +52,13 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.PropertyUtil;
@@ -434,7 +437,55 @@ public final class LoadedTable implements TableView {
         return publishedEpochs;
     }
 
-    boolean isDeadLetterTable() {
+    /** The watermarks of a dead-letter table do not count the rows of replaced jobs and superseded epochs. */
+    public long countSupersededRows() {
+        return getJobNames().stream()
+                .mapToLong(job -> SupersededEpochs.readFrom(metadata, job).countRows())
+                .sum();
+    }
+
+    /**
+     * A watermark keeps the loss of a rollback that is undone. {@code ownRowCount}, the rows that epochsink's snapshots on {@code
+     * main} have added, is then higher by that loss.
+     */
+    public boolean hasRegainedLostRows(long ownRowCount) {
+        long lostCount = watermarks.keySet().stream()
+                .mapToLong(this::countLostDeadLetters)
+                .sum();
+        return lostCount > 0
+                && ownRowCount
+                                - countWatermarkRows()
+                                - countSupersededRows()
+                                - lineage.rowCounts().countSurplusRows()
+                        == lostCount;
+    }
+
+    @Override
+    public boolean hasRegainedLostDeadLetters() {
+        Snapshot head = metadata.currentSnapshot();
+        try {
+            return head != null
+                    && Summaries.isOwnSnapshot(head)
+                    && Summaries.findCount(head, SnapshotSummary.TOTAL_RECORDS_PROP)
+                            .flatMap(total -> Summaries.findCount(head, OtherClientRows.SUMMARY_KEY)
+                                    .map(other -> total - other))
+                            .filter(this::hasRegainedLostRows)
+                            .isPresent();
+        } catch (InvalidJobException unreadableProperty) {
+            return false;
+        }
+    }
+
+    @Override
+    public Map<String, String> describeLostEpochs() {
+        return history.listLostEpochs().stream()
+                .collect(Collectors.groupingBy(
+                        MissingEpochs::jobUuid,
+                        Collectors.mapping(MissingEpochs::describeRange, Collectors.joining(", and "))));
+    }
+
+    @Override
+    public boolean isDeadLetterTable() {
         return DeadLetterTable.findMainTableName(name).isPresent()
                 && !metadata.properties().containsKey(TableLocations.DEAD_LETTER_PROPERTY);
     }
@@ -450,8 +501,13 @@ public final class LoadedTable implements TableView {
     }
 
     private boolean mayHaveEpochsOnMain(JobWatermark watermark) {
-        RangeSet<Long> absent = absentEpochsByUuid.get().get(watermark.jobUuid());
-        return watermark.epoch() > 0 && (absent == null || !absent.encloses(Range.closed(1L, watermark.epoch())));
+        return watermark.epoch() > 0 && !lacksAllEpochsUpTo(watermark.jobUuid(), watermark.epoch());
+    }
+
+    /** Returns whether {@code main} is proven to lack the job's epochs 1 to {@code epoch}. Another job may then read their input. */
+    public boolean lacksAllEpochsUpTo(String jobUuid, long epoch) {
+        RangeSet<Long> absent = absentEpochsByUuid.get().get(jobUuid);
+        return epoch > 0 && absent != null && absent.encloses(Range.closed(1L, epoch));
     }
 
     /** An acceptance lets a job continue, and does not bring its epochs back. */

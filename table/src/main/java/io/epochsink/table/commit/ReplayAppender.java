@@ -81,6 +81,11 @@ public record ReplayAppender(ObjectStorage storage, ReplayLedger ledger, Executo
                     Ledger.createReference(entry.getJobEpoch(), entry.getJobDigest()),
                     base.findWatermark(job));
         }
+        if (base.lacksAllEpochsUpTo(entry.getJobUuid(), entry.getJobEpoch())) {
+            throw new InvalidJobException(
+                    "A rollback of table %s has removed all epochs of job %s, so another job may save its dead letters from the source"
+                            .formatted(base.getName(), job));
+        }
         if (!ReplayWatermark.readProperty(base.getMetadata(), job).equals(entry.getPreviousProperty())
                 || hasRegainedBatch(base, job, entry)) {
             throw new InvalidJobException(

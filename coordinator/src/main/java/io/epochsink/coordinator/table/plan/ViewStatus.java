@@ -31,7 +31,12 @@ record ViewStatus(TableView view, TableStatus fields, Map<Task, String> property
         TableStatus.Builder status = TableStatus.newBuilder();
         addHistory(status, view.getVersion());
         addCompleteness(status, view);
-        addDeadLetterCounts(status, view);
+        if (view.isDeadLetterTable()) {
+            status.setIsDeadLetterTable(true);
+        } else {
+            addDeadLetterCounts(status, view);
+            status.putAllLostEpochs(view.describeLostEpochs());
+        }
         return new ViewStatus(
                 view,
                 status.build(),

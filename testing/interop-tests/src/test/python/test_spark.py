@@ -11,7 +11,7 @@ import pytest
 from py4j.protocol import Py4JJavaError
 from pyspark.sql import Row, SparkSession
 
-from cluster import JOB, REPOSITORY, TABLE, Cluster, wait_until
+from cluster import JOB, REPOSITORY, TABLE, Cluster, get_watermark, wait_until
 from feeder import COLUMNS, DEPOT_COUNT, ROWS_PER_HOUR, START_TIME, Feeder, assert_prefixes, create_row
 
 EVENTS = f"lake.{TABLE}"

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.state;
 
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.LogRecord;
@@ -12,9 +13,9 @@ import java.util.Optional;
 
 /**
  * Applies consecutive records with the same result as {@link ClusterTransitions#applyRecord}, but copies the state's maps
- * once for a run of epoch records, and not once for each.
+ * once for a run of records of epochs and rounds, and not once for each.
  *
- * <p>A record that prepares or commits epochs reads and changes only its own jobs. So it is applied to a state that has
+ * <p>Such a record reads and changes only its own jobs. So it is applied to a state that has
  * only those jobs and their table.
  */
 public final class BatchTransition {
@@ -47,7 +48,7 @@ public final class BatchTransition {
     }
 
     private Optional<ClusterState> projectState(LogRecord record) {
-        List<String> jobs = listEpochJobs(record);
+        List<String> jobs = listIndependentJobs(record);
         if (jobs.isEmpty() || !jobs.stream().allMatch(base::containsJobs)) {
             return Optional.empty();
         }
@@ -64,16 +65,17 @@ public final class BatchTransition {
         return Optional.of(projection.build());
     }
 
-    /** Returns the jobs of a record that only prepares or commits epochs, and none for any other record. */
-    private static List<String> listEpochJobs(LogRecord record) {
+    /** Returns the jobs of a record that only advances epochs, rounds or verified terms, and none for any other record. */
+    private static List<String> listIndependentJobs(LogRecord record) {
         if (record.hasCommand()) {
             return List.of();
         }
-        if (record.getCoordinatorRecord().hasPrepareEpoch()) {
-            return List.of(record.getCoordinatorRecord().getJob());
+        CoordinatorRecord step = record.getCoordinatorRecord();
+        if (step.hasPrepareEpoch() || step.hasOpenRound() || step.hasAssignRound()) {
+            return List.of(step.getJob());
         }
         List<JobUpdate> updates = record.getCommitterRecord().getUpdatesList();
-        return updates.stream().allMatch(JobUpdate::hasCommitEpoch)
+        return updates.stream().allMatch(update -> update.hasCommitEpoch() || update.hasVerifyTerm())
                 ? updates.stream().map(JobUpdate::getJob).toList()
                 : List.of();
     }

@@ -42,7 +42,7 @@ final class NodeStatusClient implements AutoCloseable {
     NodeStatusClient(String nodeId, NodeHost host, TransportSecurity security) {
         this.nodeId = nodeId;
         this.host = host;
-        snapshots = new StatusSnapshots(host);
+        snapshots = new StatusSnapshots(host, System::nanoTime);
         this.security = security;
     }
 

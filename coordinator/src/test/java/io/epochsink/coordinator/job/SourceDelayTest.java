@@ -12,7 +12,7 @@ class SourceDelayTest {
     private final TestJob job = new TestJob();
 
     @ParameterizedTest
-    @CsvSource({"9000, ''", "15000, The job is 15 s behind its source"})
+    @CsvSource({"8000, ''", "9000, The job is 9 s behind its source", "15000, The job is 15 s behind its source"})
     void oldSavedThroughTimeIsABlocker(long ageMillis, String expectedText) {
         assertThat(getBlockedBy(Completeness.newBuilder().setSavedThroughUnixMs(job.loop.getUnixMillis() - ageMillis)))
                 .isEqualTo(expectedText);

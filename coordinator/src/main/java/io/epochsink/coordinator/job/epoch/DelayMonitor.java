@@ -18,6 +18,9 @@ import java.util.Optional;
  * no limit has shortened, or by an idle probe that finds no record.
  */
 public final class DelayMonitor {
+    /** A status can be reused for this long, so it names a delay this much before the limit. */
+    public static final Duration MAX_STATUS_AGE = Duration.ofSeconds(1);
+
     private static final Duration MAX_DELAY = Duration.ofSeconds(10);
     /** With a longer epoch interval, records may wait for that interval and this long. */
     private static final Duration MAX_SAVE_TIME = Duration.ofSeconds(5);
@@ -65,7 +68,9 @@ public final class DelayMonitor {
     /** {@code status} has its recent epochs, its source lag, and the blockers of the present phase. */
     public void populateStatus(JobStatus.Builder status) {
         Duration maxDelay = Comparators.max(
-                MAX_DELAY, MAX_SAVE_TIME.plusMillis(context.getJob().getSpec().getEpochIntervalMs()));
+                        MAX_DELAY,
+                        MAX_SAVE_TIME.plusMillis(context.getJob().getSpec().getEpochIntervalMs()))
+                .minus(MAX_STATUS_AGE);
         Duration delay = context.loop.getElapsed(caughtUpNanos);
         if (delay.compareTo(maxDelay) >= 0) {
             if (roundCount > 1) {

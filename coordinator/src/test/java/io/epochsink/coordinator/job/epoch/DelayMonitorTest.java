@@ -53,7 +53,7 @@ class DelayMonitorTest {
     @Test
     void newJobThatSavesEpochsNeedsASavedThroughTimeWithinTenSeconds() {
         DelayMonitor monitor = createMonitor(0);
-        loop.advance(Duration.ofSeconds(9));
+        loop.advance(Duration.ofSeconds(8));
         saveEpoch(monitor);
         assertThat(getBlockedBy(monitor, JobStatus.newBuilder().setSourceLagMs(6_000)))
                 .isEmpty();

@@ -47,8 +47,8 @@ final class ColumnWriter {
         chunkCodec = codec;
         physicalType = column.physicalType();
         openPage = new ColumnEntries(ColumnEntries.Shape.ofColumn(column));
-        fileStatistics = new ValueStatistics(column);
-        chunkStatistics = new ValueStatistics(column);
+        fileStatistics = ValueStatistics.createWithBoundPrefixes(column);
+        chunkStatistics = ValueStatistics.createWithBoundPrefixes(column);
     }
 
     /** Appends the entries of an uncompressed page that this class wrote for an equal column. */
@@ -170,7 +170,7 @@ final class ColumnWriter {
     private void clearChunk() {
         chunkPages.clear();
         chunkCodec = codec;
-        chunkStatistics = new ValueStatistics(column);
+        chunkStatistics = ValueStatistics.createWithBoundPrefixes(column);
         chunkBytes = 0;
         chunkUncompressedBytes = 0;
     }

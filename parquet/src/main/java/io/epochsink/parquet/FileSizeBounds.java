@@ -27,8 +27,7 @@ public record FileSizeBounds(
         long descriptionBytes = 0;
         for (LeafColumn column : layout.getColumns()) {
             rowGroupBytes += CHUNK_BYTES + String.join(".", column.path()).length();
-            statisticsBytes +=
-                    2L * (column.valueWidth() == 0 ? StatisticsConverter.MAX_BOUND_LENGTH : column.valueWidth());
+            statisticsBytes += 2L * (column.valueWidth() == 0 ? ValueStatistics.MAX_BOUND_LENGTH : column.valueWidth());
             if (!(column.metricsMode() instanceof MetricsModes.None)) {
                 descriptionBytes += COUNTS_BYTES + 2L * computeBoundBytes(column);
             }

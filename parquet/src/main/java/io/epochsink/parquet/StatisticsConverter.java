@@ -1,5 +1,7 @@
 package io.epochsink.parquet;
 
+import static io.epochsink.parquet.ValueStatistics.MAX_BOUND_LENGTH;
+
 import com.google.protobuf.ByteString;
 import io.epochsink.protocol.v1.ColumnStatistics;
 import java.math.BigInteger;
@@ -13,11 +15,8 @@ import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 
-/** Converts exact statistics to the forms that Parquet footers and Iceberg manifests hold. */
+/** Converts statistics to the forms that Parquet footers and Iceberg manifests hold. */
 final class StatisticsConverter {
-    /** Bounds travel in reports, so even the metrics mode {@code full} truncates them here. */
-    static final int MAX_BOUND_LENGTH = 256;
-
     private StatisticsConverter() {}
 
     static Statistics convertToParquet(LeafColumn column, ValueStatistics statistics) {
@@ -54,7 +53,11 @@ final class StatisticsConverter {
         }
         byte[] minimum = statistics.getMinimum();
         byte[] maximum = statistics.getMaximum();
-        if (minimum != null && maximum != null && hasPortableOrder(column) && !(mode instanceof MetricsModes.Counts)) {
+        if (minimum == null || maximum == null || !hasPortableOrder(column) || mode instanceof MetricsModes.Counts) {
+            return result.build();
+        }
+        // Bounds travel in reports, so their length is limited. In the mode full, engines take them for values.
+        if (!(mode instanceof MetricsModes.Full) || Math.max(minimum.length, maximum.length) <= MAX_BOUND_LENGTH) {
             setBounds(result, column, minimum, maximum, getBoundLength(mode));
         }
         return result.build();

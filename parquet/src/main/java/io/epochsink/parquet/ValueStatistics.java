@@ -6,17 +6,35 @@ import io.epochsink.storage.LittleEndian;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The counts and exact bounds of a column's values. Bounds are plain-encoded, and exclude null and NaN. */
+/** The counts and bounds of a column's values. Bounds are plain-encoded, and exclude null and NaN. */
 public final class ValueStatistics {
+    /** The characters or bytes of the longest bound that is stored. */
+    public static final int MAX_BOUND_LENGTH = 256;
+    /** This prefix of a string has more than {@link #MAX_BOUND_LENGTH} whole characters. */
+    public static final int BOUND_PREFIX_BYTES = 4 * (MAX_BOUND_LENGTH + 1);
+
     private final LeafColumn column;
+    private final int maxBoundBytes;
     private long valueCount;
     private long nullCount;
     private long nanCount;
     private byte @Nullable [] minimum;
     private byte @Nullable [] maximum;
 
+    /** Keeps exact bounds. */
     public ValueStatistics(LeafColumn column) {
+        this(column, Integer.MAX_VALUE);
+    }
+
+    private ValueStatistics(LeafColumn column, int maxBoundBytes) {
         this.column = column;
+        this.maxBoundBytes = maxBoundBytes;
+    }
+
+    /** Keeps only the prefix of a long bound, which {@link StatisticsConverter} converts as it would the whole. */
+    static ValueStatistics createWithBoundPrefixes(LeafColumn column) {
+        return new ValueStatistics(
+                column, column.physicalType() == PhysicalType.BYTE_ARRAY ? BOUND_PREFIX_BYTES : Integer.MAX_VALUE);
     }
 
     /** Includes nulls and NaNs. */
@@ -168,11 +186,15 @@ public final class ValueStatistics {
 
     private void extendBounds(byte[] lowest, byte[] highest) {
         if (minimum == null || column.physicalType().compareValues(lowest, minimum) < 0) {
-            minimum = lowest;
+            minimum = truncateBound(lowest);
         }
         if (maximum == null || column.physicalType().compareValues(highest, maximum) > 0) {
-            maximum = highest;
+            maximum = truncateBound(highest);
         }
+    }
+
+    private byte[] truncateBound(byte[] bound) {
+        return bound.length > maxBoundBytes ? Arrays.copyOf(bound, maxBoundBytes) : bound;
     }
 
     /** A value of a page. Its first 16 bytes, as two words, decide most comparisons. */

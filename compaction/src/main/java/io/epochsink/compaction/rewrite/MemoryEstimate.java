@@ -66,7 +66,8 @@ record MemoryEstimate(
     }
 
     long estimateFinalRewriteBytes(OutputFormat format, int threadCount) {
-        // The writer holds the Bloom filters and the whole minimum and maximum of each row group until the file ends.
+        // The writer holds the Bloom filters and the bounds of each row group until the file ends. In the metrics mode
+        // full, those are whole values.
         long rowBytes = Math.min(
                 MAX_ROW_BYTES, Math.min(decodedBytes, storedBytes * HIGH_COMPRESSION_RATIO) / Math.max(1, rowCount));
         long pageBytes = BUFFER_EXPANSION

@@ -97,7 +97,7 @@ final class ColumnChunkWriter {
                 page,
                 values,
                 settings.hasStatistics()
-                        ? PageStatistics.convertToParquet(column, statistics)
+                        ? PageStatistics.convertToParquet(column, settings.leaf(), statistics)
                         : Statistics.noopStats(column.getType()),
                 valueCount,
                 pages);

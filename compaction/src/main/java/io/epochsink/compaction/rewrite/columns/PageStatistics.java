@@ -1,5 +1,8 @@
 package io.epochsink.compaction.rewrite.columns;
 
+import static io.epochsink.parquet.ValueStatistics.BOUND_PREFIX_BYTES;
+import static io.epochsink.parquet.ValueStatistics.MAX_BOUND_LENGTH;
+
 import com.google.common.primitives.Longs;
 import io.epochsink.parquet.LeafColumn;
 import io.epochsink.parquet.PhysicalType;
@@ -7,11 +10,17 @@ import io.epochsink.parquet.ValueStatistics;
 import io.epochsink.storage.ByteSink;
 import io.epochsink.storage.LittleEndian;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.iceberg.FieldMetrics;
+import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type.TypeID;
+import org.apache.iceberg.util.BinaryUtil;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.UnicodeUtil;
 import org.apache.parquet.column.statistics.SizeStatistics;
 import org.apache.parquet.column.statistics.Statistics;
 import org.apache.parquet.io.api.Binary;
@@ -22,10 +31,12 @@ final class PageStatistics {
     private PageStatistics() {}
 
     /** As in parquet-java, NaN is the largest value. Readers ignore bounds that are NaN, and the chunk gets no column index. */
-    static Statistics<?> convertToParquet(ParquetColumn column, ValueStatistics values) {
+    static Statistics<?> convertToParquet(ParquetColumn column, LeafColumn leaf, ValueStatistics values) {
         Statistics<?> statistics = Statistics.createStats(column.getType());
         statistics.incrementNumNulls(values.getNullCount());
-        Stream.of(values.getMinimum(), values.getMaximum())
+        Stream.of(
+                        truncateBound(leaf, values.getMinimum(), /* isMaximum= */ false),
+                        truncateBound(leaf, values.getMaximum(), /* isMaximum= */ true))
                 .filter(Objects::nonNull)
                 .forEach(bound -> addValue(statistics, column, bound));
         if (values.getNanCount() > 0 && column.getValueWidth() == Float.BYTES) {
@@ -34,6 +45,30 @@ final class PageStatistics {
             statistics.updateStats(Double.NaN);
         }
         return statistics;
+    }
+
+    /**
+     * parquet-java retains the bounds of every chunk until the file ends. A maximum that cannot be incremented stays whole, and so
+     * does a bound in the metrics mode {@code full}, which engines take for a value.
+     */
+    private static byte @Nullable [] truncateBound(LeafColumn column, byte @Nullable [] bound, boolean isMaximum) {
+        if (bound == null
+                || bound.length <= BOUND_PREFIX_BYTES
+                || column.physicalType() != PhysicalType.BYTE_ARRAY
+                || column.metricsMode() instanceof MetricsModes.Full) {
+            return bound;
+        }
+        if (column.icebergType().typeId() == TypeID.STRING) {
+            String prefix = new String(bound, 0, BOUND_PREFIX_BYTES, StandardCharsets.UTF_8);
+            String truncated = isMaximum
+                    ? UnicodeUtil.truncateStringMax(prefix, MAX_BOUND_LENGTH)
+                    : UnicodeUtil.truncateStringMin(prefix, MAX_BOUND_LENGTH);
+            return truncated == null ? bound : truncated.getBytes(StandardCharsets.UTF_8);
+        }
+        ByteBuffer truncated = isMaximum
+                ? BinaryUtil.truncateBinaryMax(ByteBuffer.wrap(bound), MAX_BOUND_LENGTH)
+                : BinaryUtil.truncateBinary(ByteBuffer.wrap(bound), MAX_BOUND_LENGTH);
+        return truncated == null ? bound : ByteBuffers.toByteArray(truncated);
     }
 
     static SizeStatistics computeSizes(ParquetColumn column, ColumnVector page, int valueCount) {

@@ -12,6 +12,7 @@ import io.epochsink.table.metadata.DamagedFileException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
@@ -74,6 +76,25 @@ class ColumnRewriterTest {
         assertThat(listRowGroups(output).get(0).getColumns())
                 .map(chunk -> chunk.getStatistics().hasNonNullValue())
                 .containsExactly(true, true, false);
+    }
+
+    /** The manifest's bounds come from those that the writer retains for each chunk. */
+    @ParameterizedTest
+    @ValueSource(strings = {"string", "binary"})
+    void longValueIsNotRetainedAsABound(String type) throws IOException {
+        Schema schema = new Schema(optional(1, "value", Types.fromPrimitiveString(type)));
+        OutputFormat format = createFormat(schema, Map.of("write.metadata.metrics.default", "truncate(1000000)"));
+        String text = "a" + "€".repeat(100_000);
+        ByteBuffer bytes = StandardCharsets.UTF_8.encode(text);
+        StructLike row = GenericRecord.create(schema).copy("value", type.equals("string") ? text : bytes.duplicate());
+
+        DataFile output = files.rewriteFiles(format, files.writeFile(format, List.of(row)));
+
+        ByteBuffer lowerBound = output.lowerBounds().get(1);
+        ByteBuffer upperBound = output.upperBounds().get(1);
+        assertThat(lowerBound.remaining() + upperBound.remaining()).isLessThan(4_096);
+        assertThat(lowerBound).isEqualTo(bytes.slice(0, lowerBound.remaining()));
+        assertThat(Comparators.unsignedBytes().compare(upperBound, bytes)).isPositive();
     }
 
     @Test

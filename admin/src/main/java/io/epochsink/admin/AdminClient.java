@@ -428,12 +428,11 @@ public final class AdminClient implements AutoCloseable {
 
     private JobSpec buildSubmittedSpec(JobFile file) {
         JobSpec spec = file.buildSpec(Instant.now());
-        for (JobDetails existing : listJobs()) {
-            if (existing.getSpec().getName().equals(spec.getName())
-                    && SourceSpecs.parseOptions(existing.getSpec().getSource()) instanceof GeneratorOptions generator) {
-                return file.buildSpec(generator.startTime());
-            }
-        }
-        return spec;
+        Optional<JobDetails> existing = findJob(spec.getName());
+        return existing.isPresent()
+                        && SourceSpecs.parseOptions(existing.get().getSpec().getSource())
+                                instanceof GeneratorOptions generator
+                ? file.buildSpec(generator.startTime())
+                : spec;
     }
 }

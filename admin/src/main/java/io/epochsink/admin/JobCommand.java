@@ -70,10 +70,8 @@ public final class JobCommand {
     /** Refuses what would give only nulls or bad records, unless the job already runs with it. Returns the columns of the unconfirmed mappings. */
     private List<String> checkNewFields(AdminClient client, JobFile jobFile, Map<String, String> kafkaProperties) {
         JobSpec spec = jobFile.buildSpec(Instant.EPOCH);
-        Supplier<Optional<JobSpec>> existingJob = Suppliers.memoize(() -> client.listJobs().stream()
-                .map(JobDetails::getSpec)
-                .filter(existing -> existing.getName().equals(spec.getName()))
-                .findFirst())::get;
+        Supplier<Optional<JobSpec>> existingJob =
+                Suppliers.memoize(() -> client.findJob(spec.getName()).map(JobDetails::getSpec))::get;
         Supplier<JobCheck> table = () -> client.checkJob(jobFile, /* isUpdate= */ true);
         List<String> unconfirmedColumns = NewMappingCheck.checkMappings(
                 jobFile, existingJob, () -> table.get().getHasWatermark(), kafkaProperties, getOut());

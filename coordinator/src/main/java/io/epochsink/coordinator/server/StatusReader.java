@@ -6,9 +6,11 @@ import io.epochsink.coordinator.raft.ClusterStatus.Member;
 import io.epochsink.coordinator.raft.RaftNode;
 import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.ClusterStatus;
 import io.epochsink.protocol.v1.JobDetails;
+import io.epochsink.protocol.v1.JobList;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LocalStatusRequest;
 import io.epochsink.protocol.v1.NodeState;
@@ -76,7 +78,29 @@ final class StatusReader {
     }
 
     CompletableFuture<List<JobDetails>> listJobs() {
-        return getRecentState().thenCompose(state -> readJobs(state, Jobs.listJobs(state), /* summary= */ true));
+        return getRecentState()
+                .thenCompose(state -> readJobs(state, Jobs.listJobs(state), /* summary= */ true))
+                .thenApply(StatusReader::fitIntoMessage);
+    }
+
+    /** Omits the large parts of every definition if the list would otherwise exceed the size of a message. */
+    static List<JobDetails> fitIntoMessage(List<JobDetails> jobs) {
+        if (JobList.newBuilder().addAllJobs(jobs).build().getSerializedSize() <= Limits.MAX_MESSAGE_BYTES) {
+            return jobs;
+        }
+        return jobs.stream()
+                .map(job -> {
+                    JobDetails.Builder summary = job.toBuilder();
+                    summary.getSpecBuilder()
+                            .clearColumns()
+                            .clearInitialColumns()
+                            .clearColumnTimestampUnits()
+                            .clearTableProperties()
+                            .getSourceBuilder()
+                            .clearOptionsJson();
+                    return summary.build();
+                })
+                .toList();
     }
 
     CompletableFuture<TableStatus> readTable(String table) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
@@ -13,7 +12,6 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommittedRewrite;
-import io.epochsink.table.api.MaintenanceStore;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.metadata.ManifestLists;
@@ -37,14 +35,17 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.parquet.GenericParquetWriter;
 import org.apache.iceberg.deletes.EqualityDeleteWriter;
 import org.apache.iceberg.deletes.PositionDelete;
 import org.apache.iceberg.deletes.PositionDeleteWriter;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.parquet.Parquet;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -375,6 +376,39 @@ class CompactionDeletesTest extends CompactedTableTest {
         assertThat(fixture.auditTable()).isEmpty();
     }
 
+    @Test
+    void rowsArePurgedAfterTheirKeyColumnIsDropped() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        deleteFromLastEpoch(job, ExternalDelete.EQUALITY);
+        fixture.loadTable().updateSchema().deleteColumn("id").commit();
+
+        assertThat(countRowsAfterFirstRewrite()).isEqualTo(job.ids.size());
+        TableFixture.repeatUntil(
+                "the delete file is dropped", this::sendMaintenanceRequest, () -> countDeleteFiles() == 0);
+    }
+
+    @Test
+    void nullInADroppedKeyColumnDeletesNoOtherRow() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        Table table = fixture.loadTable();
+        table.updateSchema().makeColumnOptional("id").commit();
+        DataFile file = findFile(job.getLastStagedLocations().get(0));
+        table.newRowDelta().addDeletes(writeEqualityDelete(table, file, null)).commit();
+        table.updateSchema().deleteColumn("id").commit();
+
+        assertThat(countRowsAfterFirstRewrite()).isEqualTo(job.ids.size());
+        // An output would have a null key in every row.
+        assertThat(fixture.listLiveFiles()).map(DataFile::location).contains(file.location());
+    }
+
+    private long countRowsAfterFirstRewrite() {
+        enableMaintenance();
+        commitOneRewrite();
+        return fixture.listLiveFiles().stream().mapToLong(DataFile::recordCount).sum();
+    }
+
     private TestJob startJobWithFinalFiles() {
         TestJob job = startJob("write.target-file-size-bytes", "100");
         committer.commitEpochs(job, 2);
@@ -405,34 +439,37 @@ class CompactionDeletesTest extends CompactedTableTest {
         assertTableHolds(job);
     }
 
-    @Test
-    void rewriteIsNotReversedAfterAPositionDeleteOfAnotherOutput() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"POSITION, false", "POSITION, true", "EQUALITY, true", "FILE, false"})
+    void rowsOfALostOutputReturnAfterADeleteInAnotherPartition(ExternalDelete kind, boolean rewritesManifests)
+            throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);
         BuildResult.Built request = buildFirstRewrite();
-        String lostLocation = listOutputs(".parquet").get(0);
-        byte[] content = fixture.storage.getObject(lostLocation);
-        fixture.storage.deleteObjects(List.of(lostLocation));
+        fixture.storage.deleteObjects(listOutputs(".parquet").subList(0, 1));
         committer.sendRequest(request.request());
-        deleteFirstRow(job, findFile(listOutputs(".parquet").get(0)), ExternalDelete.POSITION);
-        TableView view = committer.loadTable();
-        CommittedRewrite rewrite = CommittedRewrite.readFrom(view.getVersion()).orElseThrow();
-        MaintenanceStore store = committer.store().getMaintenanceStore();
+        DataFile survivor = findFile(listOutputs(".parquet").get(0));
+        if (kind == ExternalDelete.FILE) {
+            job.ids.removeAll(TableFixture.readColumn(
+                    IcebergGenerics.read(fixture.loadTable())
+                            .where(Expressions.equal(
+                                    "parity", survivor.partition().get(0, Integer.class))),
+                    "id"));
+            fixture.loadTable().newDelete().deleteFile(survivor).commit();
+        } else {
+            deleteFirstRow(job, survivor, kind);
+        }
+        if (rewritesManifests) {
+            fixture.loadTable().rewriteManifests().clusterBy(file -> 0).commit();
+        }
+        replaceCommitter();
 
-        assertThat(store.findMissingOutput(view, rewrite).join()).contains(lostLocation);
-        assertThatThrownBy(store.prepareReversal(view, rewrite, 100)::join).hasMessageContaining("by position");
-
-        fixture.loadTable().rewriteManifests().clusterBy(file -> 0).commit();
-        assertThat(store.findMissingOutput(committer.loadTable(), rewrite).join())
-                .contains(lostLocation);
-        fixture.storage.putObject(lostLocation, content);
-        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
-        assertTableHolds(job);
+        assertRewriteIsReversed(job);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"POSITION", "EQUALITY"})
-    void purgeIsNotReversedAfterAnotherClientDropsItsDeleteFile(ExternalDelete kind) throws IOException {
+    void reversalOfAPurgeRestoresTheDeleteFileThatAnotherClientDropped(ExternalDelete kind) throws IOException {
         TestJob job = startJob();
         committer.commitEpoch(job);
         deleteFromLastEpoch(job, kind);
@@ -440,9 +477,7 @@ class CompactionDeletesTest extends CompactedTableTest {
         // The outputs take the sequence number of the last epoch, which is above that of the delete.
         committer.commitEpochs(job, 2);
         BuildResult.Built request = buildFirstRewrite();
-        String lostLocation = listOutputs(".parquet").get(0);
-        byte[] content = fixture.storage.getObject(lostLocation);
-        fixture.storage.deleteObjects(List.of(lostLocation));
+        fixture.storage.deleteObjects(listOutputs(".parquet"));
         committer.sendRequest(request.request());
         CommitIntent preparedReversal =
                 new CommitIntent.Rewrites(List.of(prepareReversal().join()));
@@ -450,12 +485,13 @@ class CompactionDeletesTest extends CompactedTableTest {
 
         fixture.loadTable().newRewrite().deleteFile(deletes).commit();
 
-        assertAll(
-                () -> assertThat(fixture.openCommitter().buildResult(preparedReversal))
-                        .isInstanceOf(BuildResult.NothingToCommit.class),
-                () -> assertThatThrownBy(prepareReversal()::join).hasMessageContaining("removed a delete manifest"));
-        fixture.storage.putObject(lostLocation, content);
-        assertTableHolds(job);
+        assertThat(fixture.openCommitter().buildResult(preparedReversal))
+                .isInstanceOf(BuildResult.NothingToCommit.class);
+        replaceCommitter();
+        assertRewriteIsReversed(job);
+        assertThat(fixture.loadTable().currentSnapshot().summary())
+                .containsEntry("total-position-deletes", "0")
+                .containsEntry("total-equality-deletes", "0");
     }
 
     @Test
@@ -475,21 +511,32 @@ class CompactionDeletesTest extends CompactedTableTest {
     }
 
     @Test
-    void rowsOfALostOutputReturnAfterAPositionDeleteOfAnotherOutput() throws IOException {
+    void rowsOfALostOutputReturnAfterAPositionDeleteInItsPartition() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);
-        BuildResult.Built request = buildFirstRewrite();
-        fixture.storage.deleteObjects(listOutputs(".parquet").subList(0, 1));
-        committer.sendRequest(request.request());
-        deleteFirstRow(job, findFile(listOutputs(".parquet").get(0)), ExternalDelete.POSITION);
+        committer.sendRequest(buildFirstRewrite().request());
+        String lostLocation = listOutputs(".parquet").get(0);
+        deleteFirstRow(job, findFile(lostLocation), ExternalDelete.POSITION);
+        fixture.storage.deleteObjects(List.of(lostLocation));
 
         CompletableFuture<Rewrite> reversal = prepareReversal();
 
+        assertThatThrownBy(reversal::join).hasMessageContaining("by position");
         KnownIssue.expectFailure("It deletes a compaction's output", () -> {
             assertThatCode(reversal::join).doesNotThrowAnyException();
             commitReversal(reversal.join());
             assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(job.ids);
         });
+    }
+
+    /** The rewrite's snapshot stays unreadable, so it expires before the audit. */
+    private void assertRewriteIsReversed(TestJob job) {
+        TableFixture.repeatUntil("the rewrite is reversed", this::sendMaintenanceRequest, this::hasReversal);
+        assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(job.ids);
+        fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        assertTableHolds(job);
+        commitRewritesUntil(job, () -> hasOnlyFinalFiles() && countDeleteFiles() == 0);
+        assertTableHolds(job);
     }
 
     private CompletableFuture<Rewrite> prepareReversal() {
@@ -594,7 +641,7 @@ class CompactionDeletesTest extends CompactedTableTest {
         return writer.toDeleteFile();
     }
 
-    private static DeleteFile writeEqualityDelete(Table table, DataFile file, long id) throws IOException {
+    private static DeleteFile writeEqualityDelete(Table table, DataFile file, @Nullable Long id) throws IOException {
         Schema schema = table.schema().select("id");
         EqualityDeleteWriter<Object> writer = startDeleteFile(table, file)
                 .rowSchema(schema)
@@ -602,7 +649,9 @@ class CompactionDeletesTest extends CompactedTableTest {
                 .equalityFieldIds(1)
                 .buildEqualityWriter();
         try (writer) {
-            writer.write(GenericRecord.create(schema).copy("id", id));
+            GenericRecord key = GenericRecord.create(schema);
+            key.set(0, id);
+            writer.write(key);
         }
         return writer.toDeleteFile();
     }

@@ -6,27 +6,17 @@ import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.VerifiedManifest;
 import io.epochsink.table.v1.ManifestInfo;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.apache.avro.SchemaBuilder;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
-import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.types.Types;
 
 /** The live entries of a manifest that is being rewritten. */
 final class InputManifest {
-    private static final org.apache.avro.Schema SNAPSHOT_ID_PROJECTION = SchemaBuilder.record("manifest_entry")
-            .fields()
-            .optionalLong("snapshot_id")
-            .endRecord();
     private static final List<String> PLANNING_COLUMNS = List.of(
             DataFile.FILE_PATH.name(),
             DataFile.FILE_FORMAT.name(),
@@ -80,7 +70,7 @@ final class InputManifest {
         if (writers.stream().allMatch(Optional::isEmpty)) {
             return;
         }
-        List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : readSnapshotIds();
+        List<Long> snapshotIds = info.getExistingFileCount() == 0 ? List.of() : content.readSnapshotIds();
         Iterator<Optional<ManifestWriter<DataFile>>> remaining = writers.iterator();
         content.forEachDataFile(
                 context.specs(),
@@ -106,17 +96,5 @@ final class InputManifest {
         return isFormerFinalFile || TableLocations.isFinalFileLocation(file.location())
                 ? LiveFile.Encoding.FINAL
                 : LiveFile.Encoding.PLAIN;
-    }
-
-    /** Returns the id of the snapshot that added each entry. Iceberg's public reader does not give it. */
-    private List<Long> readSnapshotIds() {
-        List<Long> ids = new ArrayList<>();
-        try (DataFileStream<GenericRecord> entries = new DataFileStream<>(
-                content.openStream(), new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {
-            entries.forEach(entry -> ids.add(entry.get(0) instanceof Long id ? id : info.getSnapshotId()));
-        } catch (IOException e) {
-            throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
-        }
-        return ids;
     }
 }

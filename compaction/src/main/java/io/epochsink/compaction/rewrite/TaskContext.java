@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -74,8 +75,12 @@ record TaskContext(
 
     /** Reads {@code deleteManifests}, and no delete file yet. */
     DeletedRows readDeletes(List<ManifestInfo> deleteManifests) {
+        List<Schema> schemas = Stream.concat(
+                        Stream.of(schema),
+                        task.getFormerSchemasJsonList().stream().map(SchemaParser::fromJson))
+                .toList();
         return new DeletedRows(
-                storage, schema, new DeleteFiles(DeleteFiles.readManifests(deleteManifests, io, specs), specs));
+                storage, schemas, new DeleteFiles(DeleteFiles.readManifests(deleteManifests, io, specs), specs));
     }
 
     MemoryBudget.Reservation createReservation(long sizeBytes, int threadCount) {

@@ -3,7 +3,6 @@ package io.epochsink.compaction.rewrite;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.CompactionStage;
@@ -93,14 +92,12 @@ class EqualityDeleteTest {
     }
 
     @Test
-    void rewriteOmitsTheRowsOfAFileWithOverHalfAMillionKeys(@TempDir Path directory) {
+    void rewriteOmitsTheRowsOfAFileWithOverHalfAMillionKeys(@TempDir Path directory) throws IOException {
         int[] keyIndexes = IntStream.range(2, 500_003).toArray();
         keyIndexes[0] = 0;
         keyIndexes[keyIndexes.length - 1] = 1;
 
-        KnownIssue.expectFailure(
-                "Rows are erased by a delete file",
-                () -> assertDeletedKeysArePurged(new KeyType("int", index -> index), "avro", directory, keyIndexes));
+        assertDeletedKeysArePurged(new KeyType("int", index -> index), "avro", directory, keyIndexes);
     }
 
     /** Applies 400 MB of keys, of which the first and the last match rows. Its standard input names a directory. */

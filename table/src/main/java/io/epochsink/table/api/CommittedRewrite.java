@@ -100,6 +100,16 @@ public record CommittedRewrite(
         return listOutputs(headManifests, snapshotId);
     }
 
+    /** Returns those of {@code baseManifests} that the snapshot replaced. */
+    public List<ManifestInfo> listInputs(List<ManifestInfo> baseManifests) {
+        List<ManifestInfo> sorted = sortManifests(baseManifests);
+        BitSet inputs = BitSet.valueOf(Base64.getDecoder().decode(inputIndexes));
+        return IntStream.range(0, sorted.size())
+                .filter(inputs::get)
+                .mapToObj(sorted::get)
+                .toList();
+    }
+
     /**
      * Returns the rewrite that replaces the outputs in {@code version} by the inputs, which keep their sequence numbers. It lacks
      * {@code removed_files}, and no later delete manifest is checked. Throws {@link IllegalStateException} if it would change rows.
@@ -111,22 +121,22 @@ public record CommittedRewrite(
                 !outputs.isEmpty() && outputs.size() == outputCount,
                 "another client has replaced a manifest of snapshot %s",
                 snapshotId);
-        List<ManifestInfo> sorted = sortManifests(baseManifests);
-        BitSet inputs = BitSet.valueOf(Base64.getDecoder().decode(inputIndexes));
+        Set<String> inputs = Rewrite.getLocations(listInputs(baseManifests));
         RewriteTask.Builder task = RewriteTask.newBuilder()
                 .addAllInputs(outputs)
                 .setPlannedSequenceNumber(version.lastSequenceNumber().value())
                 .setMaxBaseSequenceNumber(lease);
         RewriteResult.Builder result = RewriteResult.newBuilder()
+                .setIsReversal(true)
                 .setAddedBytes(removedBytes)
                 .setRemovedBytes(addedBytes)
                 .setPurgedRowCount(-purgedRowCount);
-        for (int index = 0; index < sorted.size(); index++) {
-            ManifestInfo manifest = sorted.get(index);
+        for (ManifestInfo manifest : sortManifests(baseManifests)) {
+            boolean isInput = inputs.contains(manifest.getLocation());
             // A delete manifest that the snapshot dropped named no row of the inputs, and stays dropped.
-            if (inputs.get(index) && !manifest.getHoldsDeleteFiles()) {
+            if (isInput && !manifest.getHoldsDeleteFiles()) {
                 result.addLiveFiles(manifest);
-            } else if (!inputs.get(index) && manifest.getHoldsDeleteFiles() && hasLiveFiles(manifest)) {
+            } else if (!isInput && manifest.getHoldsDeleteFiles() && hasLiveFiles(manifest)) {
                 task.addDeleteManifests(manifest);
             }
         }

@@ -272,7 +272,7 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
             format.appendRewrites(valid, outputs, inputLocations);
             CommittedRewrite committed = CommittedRewrite.create(base.getVersion(), chain, valid, inputLocations);
             chain.setProperty(CommittedRewrite.PROPERTY, committed.formatValue());
-            if (outputs.stream().anyMatch(SnapshotChain::wasCommitted)) {
+            if (valid.stream().anyMatch(rewrite -> rewrite.result().getIsReversal())) {
                 chain.setProperty(Rewrite.LAST_REVERSAL_PROPERTY, Long.toString(committed.sequenceNumber()));
             }
         }

@@ -97,7 +97,8 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     private boolean areDeletesInForce(ManifestIndex manifests) {
         List<ManifestInfo> dataManifests = Stream.concat(
                         task.getInputsList().stream(),
-                        result.getLiveFilesList().stream().filter(SnapshotChain::wasCommitted))
+                        result.getLiveFilesList().stream()
+                                .filter(manifest -> result.getIsReversal() && !manifest.getHoldsDeleteFiles()))
                 .toList();
         return task.getDeleteManifestsList().stream()
                 .filter(deletes -> !manifests.locations().contains(deletes.getLocation()))
@@ -113,7 +114,10 @@ public record Rewrite(String tableUuid, RewriteTask task, RewriteResult result, 
     }
 
     private static long countRows(List<ManifestInfo> manifests) {
-        return manifests.stream().mapToLong(ManifestCounts::countLiveRows).sum();
+        return manifests.stream()
+                .filter(manifest -> !manifest.getHoldsDeleteFiles())
+                .mapToLong(ManifestCounts::countLiveRows)
+                .sum();
     }
 
     /** A merge of manifests keeps every file and sequence number, so no delete conflicts with it. */

@@ -125,7 +125,7 @@ public final class SnapshotChain {
     }
 
     /** Returns whether an earlier snapshot has assigned the id and sequence number that the entries of {@code manifest} inherit. */
-    static boolean wasCommitted(ManifestInfo manifest) {
+    private static boolean wasCommitted(ManifestInfo manifest) {
         return manifest.getSnapshotId() != 0 || manifest.getSequenceNumber() != 0;
     }
 

@@ -116,7 +116,7 @@ record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage, ExecutorSe
         Map<Integer, PartitionSpec> specs = table.getMetadata().specsById();
         return new DeletedRows(
                 storage,
-                table.getMetadata().schema(),
+                List.of(table.getMetadata().schema()),
                 new DeleteFiles(DeleteFiles.readManifests(manifests, new ObjectStorageFileIO(storage), specs), specs));
     }
 }

@@ -87,12 +87,14 @@ public record SnapshotChange(
                 result,
                 parent,
                 SnapshotSummary.TOTAL_POS_DELETES_PROP,
-                -PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_POS_DELETES_PROP, 0));
+                PropertyUtil.propertyAsLong(summary, SnapshotSummary.ADDED_POS_DELETES_PROP, 0)
+                        - PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_POS_DELETES_PROP, 0));
         putTotal(
                 result,
                 parent,
                 SnapshotSummary.TOTAL_EQ_DELETES_PROP,
-                -PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_EQ_DELETES_PROP, 0));
+                PropertyUtil.propertyAsLong(summary, SnapshotSummary.ADDED_EQ_DELETES_PROP, 0)
+                        - PropertyUtil.propertyAsLong(summary, SnapshotSummary.REMOVED_EQ_DELETES_PROP, 0));
         result.putAll(summary);
         return result;
     }

@@ -69,6 +69,16 @@ public final class SnapshotFiles {
                 .or(() -> new ObjectSizeChecker(storage, executor).findMismatch(sizesByLocation));
     }
 
+    /** Blocks. Returns those of {@code files} that are missing or have another size. */
+    public static <F extends ContentFile<?>> List<F> listMissingFiles(
+            ObjectStorage storage, Executor executor, List<F> files) {
+        return ObjectSizeChecker.runInParallel(
+                executor,
+                files,
+                part -> part.filter(
+                        file -> storage.getObjectSize(file.location()).orElse(-1) != file.fileSizeInBytes()));
+    }
+
     /** Blocks. It does not read {@code manifests}. */
     public static Optional<String> findMissingManifest(
             ObjectStorage storage, Executor executor, List<ManifestInfo> manifests) {

@@ -19,6 +19,7 @@ import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.rows.DeleteFiles;
+import io.epochsink.table.rows.DeletedRows;
 import io.epochsink.table.v1.ManifestInfo;
 import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
@@ -35,6 +36,8 @@ import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.SortOrderParser;
 import org.apache.iceberg.TableMetadata;
@@ -67,7 +70,13 @@ public final class RewriteFiles {
     /** Adds the description of {@code table}, so that the task needs no catalog. */
     public static RewriteTask completeTask(LoadedTable table, RewriteTask task) {
         TableLayout layout = table.getDataLayout();
+        List<Schema> formerSchemas = task.getDeleteManifestsCount() > 0 || Rewrite.dropsDeleteFiles(task)
+                ? DeletedRows.listFormerSchemas(table.getMetadata())
+                : List.of();
         return task.toBuilder()
+                .clearFormerSchemasJson()
+                .addAllFormerSchemasJson(
+                        formerSchemas.stream().map(SchemaParser::toJson).toList())
                 .setFormatVersion(RewriteExecutor.TASK_FORMAT_VERSION)
                 .setTable(table.getName())
                 .setLocationsJson(table.getLocations().toJson())
@@ -94,7 +103,11 @@ public final class RewriteFiles {
                                 SnapshotSummary.REMOVED_POS_DELETES_PROP,
                                 sumResults(rewrites, RewriteResult::getRemovedPositionDeleteCount),
                                 SnapshotSummary.REMOVED_EQ_DELETES_PROP,
-                                sumResults(rewrites, RewriteResult::getRemovedEqualityDeleteCount))
+                                sumResults(rewrites, RewriteResult::getRemovedEqualityDeleteCount),
+                                SnapshotSummary.ADDED_POS_DELETES_PROP,
+                                -sumResults(rewrites, RewriteResult::getRemovedPositionDeleteCount),
+                                SnapshotSummary.ADDED_EQ_DELETES_PROP,
+                                -sumResults(rewrites, RewriteResult::getRemovedEqualityDeleteCount))
                         .entrySet()
                         .stream()
                         .filter(count -> count.getValue() > 0)

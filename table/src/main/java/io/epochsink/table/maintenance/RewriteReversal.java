@@ -57,6 +57,15 @@ public record RewriteReversal(
 
     /** Throws {@link IllegalStateException} if the inputs cannot replace the outputs. */
     public Rewrite prepareReversal(long lease) {
+        try {
+            return reverseManifests(lease);
+        } catch (IllegalStateException changedByOtherClient) {
+            return new PartitionReversal(this, lease).prepareReversal();
+        }
+    }
+
+    /** It needs no file of the rewrite's snapshot. */
+    private Rewrite reverseManifests(long lease) {
         String list = rewrite.baseManifestList();
         Rewrite reversal = rewrite.createReversal(
                 table.getVersion(), ManifestLists.parseList(list, storage.getObject(list)), headManifests, lease);

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
@@ -42,6 +43,10 @@ import org.apache.iceberg.util.JsonUtil;
  */
 public final class VerifiedManifest {
     private static final int EXISTING_STATUS = 0;
+    private static final org.apache.avro.Schema SNAPSHOT_ID_PROJECTION = SchemaBuilder.record("manifest_entry")
+            .fields()
+            .optionalLong("snapshot_id")
+            .endRecord();
 
     private final ManifestInfo info;
     private final byte[] content;
@@ -131,6 +136,18 @@ public final class VerifiedManifest {
             throw new DamagedFileException(info.getLocation(), e);
         }
         return snapshots;
+    }
+
+    /** Returns the id of the snapshot that added each entry. Iceberg's public reader does not give it. */
+    public List<Long> readSnapshotIds() {
+        List<Long> ids = new ArrayList<>();
+        try (DataFileStream<GenericRecord> entries = new DataFileStream<>(
+                openStream(), new GenericDatumReader<GenericRecord>(null, SNAPSHOT_ID_PROJECTION))) {
+            entries.forEach(entry -> ids.add(entry.get(0) instanceof Long id ? id : info.getSnapshotId()));
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot read manifest " + info.getLocation(), e);
+        }
+        return ids;
     }
 
     public InputStream openStream() {

@@ -1,5 +1,7 @@
 package io.epochsink.table.rows;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ArrayListMultimap;
@@ -11,7 +13,11 @@ import io.epochsink.table.metadata.DamagedFileException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,12 +27,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.InternalRecordWrapper;
 import org.apache.iceberg.data.avro.PlannedDataReader;
@@ -34,6 +42,7 @@ import org.apache.iceberg.deletes.Deletes;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.CloseableIterator;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.util.BinPacking;
 import org.apache.iceberg.util.CharSequenceMap;
@@ -44,9 +53,6 @@ import org.jspecify.annotations.Nullable;
 public final class DeletedRows {
     /** The most keys in memory, unless one file has more. Further keys take further passes over the data file. */
     private static final long MAX_KEYS_PER_PASS = 100_000;
-
-    /** A larger equality delete file is not supported. */
-    public static final long MAX_KEYS_PER_FILE = 500_000;
 
     /** The most heap for the keys of one pass. */
     public static final long MAX_KEY_BYTES = 100_000_000;
@@ -60,7 +66,7 @@ public final class DeletedRows {
     private record KeySet(@Nullable StructLikeSet keys) {}
 
     private final ObjectStorage storage;
-    private final Schema schema;
+    private final List<Schema> schemas;
     private final DeleteFiles deletes;
 
     /** By the locations of the delete file and of the data file. A position takes about one byte. */
@@ -70,11 +76,25 @@ public final class DeletedRows {
     private final Cache<List<DeleteFile>, KeySet> keySets =
             CacheBuilder.newBuilder().maximumSize(1).softValues().build();
 
-    /** {@code schema} is the table's current one. */
-    public DeletedRows(ObjectStorage storage, Schema schema, DeleteFiles deletes) {
+    /** {@code schemas} are the table's current one, and those of {@link #listFormerSchemas}. */
+    public DeletedRows(ObjectStorage storage, List<Schema> schemas, DeleteFiles deletes) {
         this.storage = storage;
-        this.schema = schema;
+        this.schemas = schemas;
         this.deletes = deletes;
+    }
+
+    /** Returns the last schema of each dropped field, newest first. An equality delete still applies by a key column that was dropped. */
+    public static List<Schema> listFormerSchemas(TableMetadata table) {
+        Set<Integer> knownIds = new HashSet<>(table.schema().idToName().keySet());
+        List<Schema> formerSchemas = new ArrayList<>();
+        for (Schema schema : table.schemas().stream()
+                .sorted(Comparator.comparingInt(Schema::schemaId).reversed())
+                .toList()) {
+            if (knownIds.addAll(schema.idToName().keySet())) {
+                formerSchemas.add(schema);
+            }
+        }
+        return formerSchemas;
     }
 
     /** Returns whether {@link #findPositions} supports every delete file that applies to {@code file}. */
@@ -108,7 +128,7 @@ public final class DeletedRows {
             }
         }
         filesByKeyFields.asMap().forEach((fieldIds, files) -> {
-            Schema keySchema = TypeUtil.select(schema, fieldIds);
+            Schema keySchema = TypeUtil.select(findSchema(fieldIds).orElseThrow(), fieldIds);
             for (List<DeleteFile> pass : new BinPacking.ListPacker<DeleteFile>(MAX_KEYS_PER_PASS, 1, false)
                     .pack(files, DeleteFile::recordCount)) {
                 Consumer<StructLikeSet> matcher = keys -> addMatchingRows(file, keySchema, keys, positions);
@@ -123,9 +143,31 @@ public final class DeletedRows {
 
     private boolean isSupported(DeleteFile delete) {
         return (delete.format() == FileFormat.PARQUET || delete.format() == FileFormat.AVRO)
-                && (!DeleteFiles.isEqualityDelete(delete)
-                        || (delete.recordCount() <= MAX_KEYS_PER_FILE
-                                && delete.equalityFieldIds().stream().allMatch(id -> schema.findField(id) != null)));
+                && (!DeleteFiles.isEqualityDelete(delete) || hasSupportedKeys(delete));
+    }
+
+    /** The outputs of a rewrite lack a dropped column, so a key with a null in it would delete their other rows too. */
+    private boolean hasSupportedKeys(DeleteFile delete) {
+        Map<Integer, Long> nullCounts = requireNonNullElse(delete.nullValueCounts(), Map.of());
+        return findSchema(delete.equalityFieldIds()).isPresent()
+                && delete.equalityFieldIds().stream()
+                        .allMatch(id -> schemas.get(0).findField(id) != null || nullCounts.getOrDefault(id, 1L) == 0);
+    }
+
+    /** Returns a schema in which each of {@code fieldIds} has its latest type, so that it can read every file. */
+    private Optional<Schema> findSchema(Collection<Integer> fieldIds) {
+        return schemas.stream()
+                .filter(schema -> fieldIds.stream()
+                        .allMatch(id -> findLatestType(id)
+                                .filter(type -> type.equals(schema.findType(id)))
+                                .isPresent()))
+                .findFirst();
+    }
+
+    private Optional<Type> findLatestType(int fieldId) {
+        return schemas.stream()
+                .flatMap(schema -> Stream.ofNullable(schema.findType(fieldId)))
+                .findFirst();
     }
 
     private void addMatchingRows(DataFile file, Schema keySchema, StructLikeSet keys, BitSet positions) {

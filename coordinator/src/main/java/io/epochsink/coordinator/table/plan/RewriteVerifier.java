@@ -93,13 +93,14 @@ final class RewriteVerifier {
                 .map(reversal -> new CommitIntent.Rewrites(List.of(reversal)));
     }
 
-    /** Returns {@code expiry} without the snapshot that has the inputs. Only a table with the guard tag may have a gap in its ancestry. */
+    /** Returns {@code expiry} without the snapshot that has the inputs, and that of the rewrite. Only a table with the guard tag may have a gap in its ancestry. */
     Optional<CommitIntent> restrictExpiry(TableVersion base, CommitIntent.Expiry expiry) {
-        long baseSnapshotId = findPendingCheck()
-                .map(current -> current.rewrite.baseSnapshotId())
-                .orElse(-1L);
-        List<Long> ids =
-                expiry.snapshotIds().stream().filter(id -> id != baseSnapshotId).toList();
+        List<Long> retainedIds = findPendingCheck()
+                .map(current -> List.of(current.rewrite.baseSnapshotId(), current.rewrite.snapshotId()))
+                .orElse(List.of());
+        List<Long> ids = expiry.snapshotIds().stream()
+                .filter(id -> !retainedIds.contains(id))
+                .toList();
         boolean isAllowed =
                 ids.equals(expiry.snapshotIds()) || base.references().containsKey(CommitIntent.GuardTag.TAG);
         return isAllowed && !ids.isEmpty() ? Optional.of(new CommitIntent.Expiry(ids)) : Optional.empty();

@@ -32,3 +32,12 @@ A job now gets no inline budget until it has prepared a row. So its first rows a
 **Cost.** A job's first epoch with rows has a file for each process and partition.
 
 **Limit.** Such a node still stores the empty table's first metadata in its own store. No row is saved, and the table must be dropped and the job submitted again.
+
+## Third fix: the other tables of a JDBC catalog
+
+Before it creates a table in an embedded catalog, a node loads up to 32 of its tables, until one succeeds. If none does, and the metadata file of one in the warehouse is missing, it
+refuses. `OtherEnvironmentTest.otherStoreLeavesNoUnreadableTableInAJdbcCatalog` was an expected failure, and still is for a catalog's first table.
+
+**Cost.** One listing and one load for each new table. A catalog whose tables have all lost their files accepts no new one until they are dropped.
+
+**Limit.** A catalog without tables, and a REST catalog that names no stored file, still give no proof. Only the exchange of an object between the nodes would, and it was not built.

@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.Locations;
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.StorageProperty;
 import io.epochsink.protocol.v1.TableLayout;
@@ -25,6 +26,7 @@ import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.v1.ManifestInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -48,6 +50,10 @@ final class StoreVerifier {
     private final Cache<Store, CompletableFuture<Void>> checksByStore =
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
+    /** By data location on a file system, a committed data file whose existence proves the mount. */
+    private final Cache<String, String> filesByDataLocation =
+            CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
+
     StoreVerifier(CatalogClient catalog, ObjectStorage storage, BlockingCalls calls, JobRecordCache jobRecords) {
         this.jobRecords = jobRecords;
         this.catalog = catalog;
@@ -59,7 +65,12 @@ final class StoreVerifier {
     CompletableFuture<PreparedEpoch> verifyWrite(CompletedEpoch epoch, CompletableFuture<PreparedEpoch> write) {
         TableLayout layout = epoch.job().getLayout();
         CompletableFuture<Void> check = Locations.isOnFileSystem(layout.getDataLocation())
-                ? write.thenCompose(written -> startCheck(epoch))
+                ? write.thenCompose(written -> calls.submitAction(() -> {
+                    checkStore(epoch);
+                    if (!written.getManifest().isEmpty()) {
+                        checkDataMount(epoch.job());
+                    }
+                }))
                 : checksByStore
                         .asMap()
                         .compute(
@@ -139,12 +150,13 @@ final class StoreVerifier {
 
     /**
      * The data directory can have a mount of its own, which is present if it has one of the files of {@code manifests}.
-     * They prove nothing if they are all in other directories. It blocks.
+     * They prove nothing if they are all in other directories. Returns the file that it found. It blocks.
      */
-    static void checkDataMount(ObjectStorage storage, LoadedTable base, List<ManifestInfo> manifests) {
+    @CanIgnoreReturnValue
+    static Optional<String> checkDataMount(ObjectStorage storage, LoadedTable base, List<ManifestInfo> manifests) {
         String directory = base.getLocations().getOwnDataDirectory();
         if (!Locations.isOnFileSystem(directory)) {
-            return;
+            return Optional.empty();
         }
         List<String> locations = new ArrayList<>();
         for (ManifestInfo manifest : Iterables.filter(manifests, manifest -> !manifest.getHoldsDeleteFiles())) {
@@ -158,16 +170,35 @@ final class StoreVerifier {
                             locations.add(file.location());
                         }
                     });
-            if (locations.stream()
+            Optional<String> existing = locations.stream()
                     .skip(checkedCount)
-                    .anyMatch(location -> storage.getObjectSize(location).isPresent())) {
-                return;
+                    .filter(location -> storage.getObjectSize(location).isPresent())
+                    .findFirst();
+            if (existing.isPresent()) {
+                return existing;
             }
         }
         checkState(
                 locations.isEmpty(),
                 "The data file %s does not exist; check the mount of this node",
                 Iterables.getFirst(locations, ""));
+        return Optional.empty();
+    }
+
+    /** The table is read only when the file that last proved the mount is missing, as after its compaction. */
+    private void checkDataMount(JobState job) {
+        TableLayout layout = job.getLayout();
+        ObjectStorage tableStorage = storage.withProperties(layout::getStoragePropertiesList);
+        String knownFile = filesByDataLocation.getIfPresent(layout.getDataLocation());
+        if (knownFile != null && tableStorage.getObjectSize(knownFile).isPresent()) {
+            return;
+        }
+        TableClient client =
+                new TableClient(catalog, tableStorage, job.getSpec().getTable());
+        if (client.loadTable() instanceof LoadedTable view) {
+            checkDataMount(tableStorage, view, client.readManifests(view))
+                    .ifPresent(location -> filesByDataLocation.put(layout.getDataLocation(), location));
+        }
     }
 
     private CompletableFuture<Void> startCheck(CompletedEpoch epoch) {

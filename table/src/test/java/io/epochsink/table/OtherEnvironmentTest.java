@@ -33,6 +33,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,9 +125,10 @@ class OtherEnvironmentTest extends SimulatedTableTest {
         }
     }
 
-    @Test
-    void lostDataMountFailsEpochs(@TempDir Path directory) throws IOException {
-        Path mountPoint = directory.resolve("data");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void lostDataMountFailsEpochs(int savedEpochCount, @TempDir Path directory) throws IOException {
+        Path mountPoint = Files.createDirectory(directory.resolve("data"));
         Map<String, String> properties = Map.of(
                 "uri", "jdbc:sqlite:" + directory.resolve("catalog.db"), "warehouse", "file:" + directory + "/tables");
         try (IcebergWarehouse warehouse = IcebergWarehouse.open(properties);
@@ -137,21 +139,26 @@ class OtherEnvironmentTest extends SimulatedTableTest {
                     .putTableProperties("write.data.path", "file:" + mountPoint)
                     .build();
             TestJob job = TestJob.startJob(warehouse, storage, local, spec);
-            local.commitEpoch(job);
+            for (int epoch = 0; epoch < savedEpochCount; epoch++) {
+                local.commitEpoch(job);
+            }
 
             Files.move(mountPoint, directory.resolve("unmounted"));
-            Throwable refusal = catchThrowable(() -> local.commitEpoch(job));
+            Executable promisedBehavior =
+                    () -> assertThatThrownBy(() -> local.commitEpoch(job)).hasMessageContaining("check the mount");
 
-            KnownIssue.expectFailure(
-                    "On `file:`, a separate mount for data files disappears",
-                    () -> assertThat(local.loadWatermark(job).epoch())
-                            .as("last epoch in the table, after the refusal %s", refusal)
-                            .isEqualTo(1));
+            if (savedEpochCount == 0) {
+                KnownIssue.expectFailure("On `file:`, a separate mount for data files", promisedBehavior);
+            } else {
+                assertAll(promisedBehavior);
+            }
         }
     }
 
-    @Test
-    void otherStoreLeavesNoUnreadableTableInAJdbcCatalog(@TempDir Path directory) throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"analytics.control", "other.control", ""})
+    void otherStoreLeavesNoUnreadableTableInAJdbcCatalog(String earlierTable, @TempDir Path directory)
+            throws IOException {
         Map<String, String> properties = new HashMap<>(fixture.properties);
         properties.put("type", "jdbc");
         properties.put("uri", "jdbc:sqlite:" + directory.resolve("catalog.db"));
@@ -159,20 +166,25 @@ class OtherEnvironmentTest extends SimulatedTableTest {
         JobSpec spec = TestJob.createSpec("parcels");
         try (TableFixture other = new TableFixture(Files.createDirectory(directory.resolve("other")));
                 IcebergWarehouse warehouse = IcebergWarehouse.open(properties)) {
-            warehouse
-                    .createOrValidateTable(
-                            spec.toBuilder().setTable("analytics.control").build())
-                    .join();
+            if (!earlierTable.isEmpty()) {
+                warehouse
+                        .createOrValidateTable(
+                                spec.toBuilder().setTable(earlierTable).build())
+                        .join();
+            }
             Map<String, String> otherProperties = new HashMap<>(properties);
             otherProperties.put("s3.endpoint", requireNonNull(other.properties.get("s3.endpoint")));
             try (IcebergWarehouse otherWarehouse = IcebergWarehouse.open(otherProperties)) {
                 var unusedRefusal = catchThrowable(otherWarehouse.createOrValidateTable(spec)::join);
             }
 
-            KnownIssue.expectFailure(
-                    "A coordinator has another store's `s3.endpoint`",
-                    () -> assertThatCode(warehouse.createOrValidateTable(spec)::join)
-                            .doesNotThrowAnyException());
+            Executable promisedBehavior = () ->
+                    assertThatCode(warehouse.createOrValidateTable(spec)::join).doesNotThrowAnyException();
+            if (earlierTable.isEmpty()) {
+                KnownIssue.expectFailure("A coordinator has another store's `s3.endpoint`", promisedBehavior);
+            } else {
+                assertAll(promisedBehavior);
+            }
         }
     }
 

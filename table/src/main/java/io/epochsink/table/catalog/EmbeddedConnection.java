@@ -1,11 +1,15 @@
 package io.epochsink.table.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.epochsink.table.api.UnreadableMetadataException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.HasTableOperations;
@@ -18,6 +22,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.rest.CatalogHandlers;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
@@ -28,7 +33,10 @@ import org.jspecify.annotations.Nullable;
  * request's requirements and apply it with a compare-and-swap, so it has the same semantics as on a REST catalog.
  */
 final class EmbeddedConnection implements CatalogConnection {
+    private static final int MAX_PROBED_TABLE_COUNT = 32;
+
     private final Catalog catalog;
+    private final String warehouse;
     private final Map<TableIdentifier, TableOperations> idleOperations = new ConcurrentHashMap<>();
     private final Map<TableIdentifier, StorageRequests> requestsByTable = new ConcurrentHashMap<>();
 
@@ -40,6 +48,7 @@ final class EmbeddedConnection implements CatalogConnection {
             // In seconds. The driver's default is no timeout.
             settings.putIfAbsent("jdbc.socketTimeout", "30");
         }
+        warehouse = settings.getOrDefault(CatalogProperties.WAREHOUSE_LOCATION, "");
         catalog = CatalogUtil.buildIcebergCatalog(settings.getOrDefault("catalog-name", "default"), settings, null);
     }
 
@@ -68,6 +77,7 @@ final class EmbeddedConnection implements CatalogConnection {
         if (catalog instanceof SupportsNamespaces namespaces && !namespaces.namespaceExists(namespace)) {
             throw new CatalogException("Namespace " + namespace + " does not exist", NOT_FOUND);
         }
+        checkStore(namespace);
         runCall(() -> CatalogHandlers.createTable(catalog, namespace, request));
     }
 
@@ -92,6 +102,39 @@ final class EmbeddedConnection implements CatalogConnection {
         if (catalog instanceof Closeable closeable) {
             closeable.close();
         }
+    }
+
+    /**
+     * This process stores a new table's first metadata file, also if it has another store than the catalog's other clients. Then it
+     * finds the metadata file of no table in {@code warehouse}. A catalog without tables proves nothing.
+     */
+    private void checkStore(Namespace namespace) {
+        Stream<Namespace> topLevel =
+                catalog instanceof SupportsNamespaces namespaces ? namespaces.listNamespaces().stream() : Stream.of();
+        Iterator<TableIdentifier> tables = Stream.concat(Stream.of(namespace), topLevel)
+                .distinct()
+                .flatMap(parent -> catalog.listTables(parent).stream())
+                .limit(MAX_PROBED_TABLE_COUNT)
+                .iterator();
+        String error = "";
+        while (tables.hasNext()) {
+            TableIdentifier table = tables.next();
+            try {
+                catalog.loadTable(table);
+                return;
+            } catch (EmbeddedFileIO.ReadFailedException unknownExistence) {
+                return;
+            } catch (NotFoundException missing) {
+                if (String.valueOf(missing.getMessage()).contains(warehouse)) {
+                    error =
+                            "This node finds the metadata of no table of the catalog, such as %s (%s); check its storage endpoint or mount, or drop the tables whose files were deleted"
+                                    .formatted(table, missing.getMessage());
+                }
+            } catch (RuntimeException unsupportedOrDropped) {
+                // Another client's table must not prevent the creation.
+            }
+        }
+        checkState(error.isEmpty(), "%s", error);
     }
 
     /** A refresh reads the metadata file only if its location has changed. */

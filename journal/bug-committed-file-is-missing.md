@@ -36,3 +36,5 @@ is over 0.5 s and over twice the job's moving average. `EpochVerifierTest.youngE
 **Still open.** An epoch under 5 s old whose commit took the usual time is not checked, nor is a term's first. A removal that deletes such files has an age limit within an ordinary commit, and so can
 also delete after any check. The table still references the missing file, and scans fail until an operator removes it. To repair it from the writers' logs, a job would have to go back
 to the offsets before an epoch that the table has, and remove that epoch and its successors. That changes P4, the ledger's chain and the alignment, and was not attempted.
+
+Release 0.6.0 [checks every epoch, and restores deleted files](bug-file-deleted-in-flight.md).

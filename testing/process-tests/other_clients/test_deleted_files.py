@@ -1,38 +1,13 @@
 """Files that are deleted although a table, a tag or a registered copy is about to need them."""
 
-import contextlib
 import itertools
 
-from harness.conditions import (
-    PRECONDITION_TIMEOUT_SECONDS,
-    check_precondition,
-    known_issue,
-    wait_for_precondition,
-    wait_until,
-)
+from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, known_issue, wait_for_precondition, wait_until
 from harness.records import append_sequences, save_sequences, start_job
 from harness.tables import FAST_REWRITES, NO_COMPACTION, NO_MAINTENANCE, SHORT_RETENTION, count_rows, match_row_count
-from other_clients.test_other_clients import remove_orphans
+from other_clients.test_other_clients import pause_committer_during_request, remove_orphans_during_request
 
 RECOVERY_TIMEOUT_SECONDS = 10
-
-
-@contextlib.contextmanager
-def pause_committer_during_request(cluster):
-    """Pause the coordinator once the fault "hold" has its request, so that it sends no other during the block."""
-    cluster.simulator.wait_for_fault("hold")
-    cluster.pause_process("c0")
-    yield
-    cluster.resume_process("c0")
-
-
-def remove_orphans_during_request(cluster, is_applied):
-    with pause_committer_during_request(cluster):
-        file_count = len(cluster.simulator.list_objects())
-        remove_orphans(cluster, min_age_seconds=0)
-        check_precondition(len(cluster.simulator.list_objects()) < file_count, "an unreferenced data file")
-        cluster.simulator.remove_fault("hold")
-        wait_for_precondition(is_applied, "the commit of the held request")
 
 
 def test_rewrite_loses_no_row_if_its_output_is_deleted_during_its_commit(cluster):

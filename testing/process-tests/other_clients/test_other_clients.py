@@ -1,9 +1,16 @@
 """Other Iceberg clients of a job's table: their commits, rollbacks, copies and orphan removal."""
 
+import contextlib
 import functools
 import time
 
-from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, check_precondition, known_issue, wait_until
+from harness.conditions import (
+    PRECONDITION_TIMEOUT_SECONDS,
+    check_precondition,
+    known_issue,
+    wait_for_precondition,
+    wait_until,
+)
 from harness.records import append_sequences, save_sequences, start_job
 from harness.tables import (
     NO_COMPACTION,
@@ -30,15 +37,34 @@ def remove_orphans(cluster, min_age_seconds):
             cluster.simulator.delete_object(location)
 
 
-def delete_files_of_delayed_request(cluster):
-    """Return the job's status once the request has ended."""
+@contextlib.contextmanager
+def pause_committer_during_request(cluster):
+    """Pause the coordinator once the fault "hold" has its request, so that it sends no other during the block."""
+    cluster.simulator.wait_for_fault("hold")
+    cluster.pause_process("c0")
+    yield
+    cluster.resume_process("c0")
+
+
+def remove_orphans_during_request(cluster, is_applied):
+    with pause_committer_during_request(cluster):
+        file_count = len(cluster.simulator.list_objects())
+        remove_orphans(cluster, min_age_seconds=0)
+        check_precondition(len(cluster.simulator.list_objects()) < file_count, "an unreferenced data file")
+        cluster.simulator.remove_fault("hold")
+        wait_for_precondition(is_applied, "the commit of the held request")
+
+
+def hold_request(cluster):
     start_job(cluster, table_properties=NO_COMPACTION)
     cluster.simulator.add_fault("hold", "COMMIT", "HOLD", substring=match_row_count(30))
     append_sequences(cluster, "a", range(10, 30))
-    cluster.simulator.wait_for_fault("hold")
-    time.sleep(12)
-    remove_orphans(cluster, 10)
-    cluster.simulator.remove_fault("hold")
+
+
+def delete_files_of_delayed_request(cluster):
+    """Return the job's status once the request has ended. The paused committer has no backup of the files."""
+    hold_request(cluster)
+    remove_orphans_during_request(cluster, lambda: cluster.read_watermark()["row_count"] == 30)
     status = cluster.wait_for_records("a", 30, PRECONDITION_TIMEOUT_SECONDS)
     has_stopped = status["phase"] == "failed" and "deleted or truncated during its commit" in status["blocked_by"]
     check_precondition(
@@ -54,6 +80,24 @@ def test_epoch_with_a_deleted_file_is_not_reported_saved(cluster):
         assert "deleted or truncated during its commit" in status["blocked_by"]
     else:
         assert wait_until(lambda: count_rows(cluster) == 30, 5)
+
+
+def test_deleted_file_of_a_delayed_request_is_restored(cluster):
+    hold_request(cluster)
+    cluster.simulator.wait_for_fault("hold")
+    cluster.simulator.add_fault("backup", "GET", "HOLD", substring=".parquet")
+    cluster.simulator.wait_for_fault("backup")
+    cluster.simulator.remove_fault("backup")
+    time.sleep(5)
+    file_count = len(cluster.simulator.list_objects())
+    remove_orphans(cluster, min_age_seconds=0)
+    check_precondition(len(cluster.simulator.list_objects()) < file_count, "an unreferenced data file")
+
+    cluster.simulator.remove_fault("hold")
+
+    assert cluster.wait_for_records("a", 30, PRECONDITION_TIMEOUT_SECONDS)["saved_row_count"] == 30
+    assert count_rows(cluster) == 30
+    assert "is stored again" in cluster.read_log("c0")
 
 
 def test_owner_with_gc_disabled_keeps_files_of_registered_copy(cluster):

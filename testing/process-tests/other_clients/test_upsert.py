@@ -3,7 +3,7 @@
 from harness.conditions import PRECONDITION_TIMEOUT_SECONDS, known_issue, wait_until
 from harness.records import append_sequences, start_job
 from harness.tables import NO_MAINTENANCE, count_rows, match_row_count
-from other_clients.test_deleted_files import pause_committer_during_request
+from other_clients.test_other_clients import pause_committer_during_request
 
 
 @known_issue()

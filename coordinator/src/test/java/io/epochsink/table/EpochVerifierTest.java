@@ -2,7 +2,6 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Stopwatch;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
@@ -11,10 +10,13 @@ import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -112,28 +114,48 @@ class EpochVerifierTest extends SequencedTableTest {
     }
 
     @Test
-    void youngEpochIsCheckedAfterASlowCommit() throws Exception {
-        Stopwatch earlierCommit = Stopwatch.createStarted();
+    void youngEpochIsCheckedAfterItsCommit() {
         saveEpochs(1);
-        earlierCommit.stop();
-        String location;
-        try (var hold = fixture.simulator.addFault(Fault.hold(Target.COMMIT).forSubstring("epochsink.epoch."))) {
-            node.addPreparedEpochs(
-                    job,
-                    job.prepareEpoch().toBuilder()
-                            .setClosedAtUnixMs(System.currentTimeMillis())
-                            .build());
-            hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
-            location = job.getLastStagedLocations().get(0);
-            fixture.storage.deleteObjects(List.of(location));
-            Thread.sleep(Math.max(600, 2 * earlierCommit.elapsed().toMillis()));
-        }
+        PreparedEpoch epoch = job.prepareEpoch();
+        String location = job.getLastStagedLocations().get(0);
+        fixture.storage.deleteObjects(List.of(location));
 
-        TableFixture.waitUntil("the job has failed", () -> {
+        node.addPreparedEpochs(job, epoch);
+
+        TableFixture.waitUntil("the job has failed or has discarded the epoch", () -> {
             JobState state = node.getState().getJobsOrThrow(job.getName());
             assertThat(state.getCommitted().getEpoch()).isEqualTo(1);
-            return state.getFailure().contains(location);
+            return state.getFailure().contains(location) || state.getPreparedCount() == 0;
         });
+    }
+
+    @Test
+    void youngEpochOnAFileSystemIsCheckedBeforeItsCommit(@TempDir Path directory) {
+        node.close();
+        fixture.loadTable()
+                .updateProperties()
+                .set("write.data.path", "file:" + directory)
+                .commit();
+        job = fixture.startJob(
+                committer, job.getState().getSpec().toBuilder().setName("local").build());
+        node = new TestNode(fixture, TestNode.createState(job));
+        PreparedEpoch epoch = job.prepareEpoch();
+        fixture.storage.deleteObjects(job.getLastStagedLocations());
+
+        node.addPreparedEpochs(job, epoch);
+
+        assertEpochIsDiscarded();
+    }
+
+    @Test
+    void epochOfAnHourAgoIsDiscardedButItsSuccessorIsNotDespiteAWrongClock() {
+        PreparedEpoch epoch = addAge(job.prepareEpoch(), Duration.ofHours(1));
+
+        node.addPreparedEpochs(job, epoch);
+        assertEpochIsDiscarded();
+
+        node.saveEpochs(job, addAge(epoch, Duration.ofSeconds(1)));
+        assertTableHolds(job);
     }
 
     @Test
@@ -235,7 +257,7 @@ class EpochVerifierTest extends SequencedTableTest {
 
     private ClusterState commitUnrecordedEpoch(PreparedEpoch prepared) {
         node.close();
-        PreparedEpoch epoch = prepared.toBuilder().setClosedAtUnixMs(0).build();
+        PreparedEpoch epoch = addAge(prepared, Duration.ofMinutes(1));
         committer.commitBatch(job.toBatch(epoch));
         ClusterState state = node.getState();
         return state.toBuilder()
@@ -272,6 +294,12 @@ class EpochVerifierTest extends SequencedTableTest {
     }
 
     private static PreparedEpoch prepareOldEpoch(TestJob job) {
-        return job.prepareEpoch().toBuilder().setClosedAtUnixMs(0).build();
+        return addAge(job.prepareEpoch(), Duration.ofMinutes(1));
+    }
+
+    private static PreparedEpoch addAge(PreparedEpoch epoch, Duration age) {
+        return epoch.toBuilder()
+                .setClosedAtUnixMs(epoch.getClosedAtUnixMs() - age.toMillis())
+                .build();
     }
 }

@@ -25,6 +25,8 @@ import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.EpochBackups;
+import io.epochsink.table.commit.EpochFileProbe;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.PinnedRequest;
@@ -59,6 +61,8 @@ final class IcebergTableStore implements TableStore {
     private final BlockingCalls calls;
     private final JobRecordCache jobRecords;
     private final StagedFileVerifier verifier;
+    private final EpochBackups backups;
+    private final EpochFileProbe fileProbe;
     private final DeadLetterAppender deadLetters;
     private final DeadLetterBudget deadLetterBudget;
     private final ReplayLedger replays;
@@ -73,7 +77,10 @@ final class IcebergTableStore implements TableStore {
             BlockingCalls calls,
             SharedResources resources,
             JobRecordCache jobRecords,
-            DeadLetterBudget deadLetterBudget) {
+            DeadLetterBudget deadLetterBudget,
+            EpochBackups.Resources backupResources,
+            EpochFileProbe fileProbe) {
+        this.fileProbe = fileProbe;
         this.deadLetterBudget = deadLetterBudget;
         this.jobRecords = jobRecords;
         this.catalog = catalog;
@@ -81,6 +88,7 @@ final class IcebergTableStore implements TableStore {
         this.calls = calls;
         client = new TableClient(catalog, resources.storage(), table);
         verifier = new StagedFileVerifier(resources.storage(), calls);
+        backups = new EpochBackups(resources.storage(), backupResources);
         deadLetters = new DeadLetterAppender(resources.storage(), deadLetterBudget, calls);
         replays = new ReplayLedger(resources.storage());
         maintenance = new IcebergMaintenanceStore(client, calls, resources);
@@ -134,9 +142,27 @@ final class IcebergTableStore implements TableStore {
     @Override
     public CompletableFuture<Optional<String>> findMissingLiveFile(TableView view, List<PreparedEpoch> epochs) {
         LoadedTable table = (LoadedTable) view;
-        return calls.submitCall(() -> epochs.stream()
-                .flatMap(epoch -> verifier.findMissingLiveFile(client, table, epoch).stream())
-                .findFirst());
+        if (epochs.stream().anyMatch(backups::hasEpoch)) {
+            return calls.submitCall(() -> {
+                client.restoreManifestList(table);
+                return restoreOrFindMissingFile(table, epochs);
+            });
+        }
+        return EpochFileProbe.combineResults(
+                        epochs.stream().map(epoch -> fileProbe.confirmFiles(resources.storage(), table, epoch)))
+                .thenCompose(isConfirmed -> isConfirmed
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : calls.submitCall(() -> restoreOrFindMissingFile(table, epochs)));
+    }
+
+    @Override
+    public void prefetchManifest(TableView view, PreparedEpoch epoch) {
+        fileProbe.prefetchManifest(resources.storage(), (LoadedTable) view, epoch);
+    }
+
+    @Override
+    public CompletableFuture<Void> retainBackups(TableView view, Set<PreparedEpoch> epochs) {
+        return backups.retainEpochs((LoadedTable) view, epochs);
     }
 
     @Override
@@ -264,6 +290,18 @@ final class IcebergTableStore implements TableStore {
     public void close() {
         longCalls.forEach(call -> call.cancel(/* mayInterruptIfRunning= */ true));
         maintenance.cancelOperations();
+        backups.close();
+    }
+
+    private Optional<String> restoreOrFindMissingFile(LoadedTable table, List<PreparedEpoch> epochs) {
+        return epochs.stream()
+                .flatMap(epoch -> verifier
+                        .findMissingLiveFile(client, table, epoch)
+                        .flatMap(location -> backups.restoreEpoch(epoch, location)
+                                ? verifier.findMissingLiveFile(client, table, epoch)
+                                : Optional.of(location))
+                        .stream())
+                .findFirst();
     }
 
     private <T> CompletableFuture<T> submitLongCall(Supplier<T> call) {

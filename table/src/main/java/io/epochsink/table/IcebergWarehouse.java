@@ -24,6 +24,8 @@ import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Warehouse;
 import io.epochsink.table.catalog.CatalogClient;
+import io.epochsink.table.commit.EpochBackups;
+import io.epochsink.table.commit.EpochFileProbe;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
 import io.epochsink.table.commit.TableClient;
@@ -85,6 +87,8 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     private final SavedPositionCache savedPositions = new SavedPositionCache();
     private final DeadLetterBudget deadLetterBudget =
             new DeadLetterBudget(Runtime.getRuntime().maxMemory());
+    private final EpochBackups.Resources backupResources = new EpochBackups.Resources();
+    private final EpochFileProbe fileProbe = new EpochFileProbe();
 
     /** The progress of each failed {@link #readLostOffsets}, until its caller repeats it. */
     private final Cache<OffsetSearch, BranchEndReader> failedSearches =
@@ -372,13 +376,23 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
 
     @Override
     public TableStore openTable(String table) {
-        return new IcebergTableStore(table, catalog, calls, getTableResources(table), jobRecords, deadLetterBudget);
+        return new IcebergTableStore(
+                table,
+                catalog,
+                calls,
+                getTableResources(table),
+                jobRecords,
+                deadLetterBudget,
+                backupResources,
+                fileProbe);
     }
 
     @Override
     public void close() {
         resources.rewriteExecutor().close();
         calls.close();
+        backupResources.close();
+        fileProbe.close();
         resources.uploader().close();
         catalog.close();
         storage.close();

@@ -34,6 +34,7 @@ final class EpochPlanner implements DataPlanner {
     private final ChangeScheduler changes;
     private final FenceScheduler fences;
     private final EpochVerifier verifier;
+    private final BackupScheduler backups;
     private final RequestPlanner requests;
     private final SchemaPlanner schemas;
     private final SuccessorCheck successors;
@@ -58,7 +59,8 @@ final class EpochPlanner implements DataPlanner {
         this.isDraining = isDraining;
         changes = new ChangeScheduler(context);
         fences = new FenceScheduler(context.loop, context.alarm);
-        verifier = new EpochVerifier(context, this::onMissingFile);
+        verifier = new EpochVerifier(context, this::discardEpochs);
+        backups = new BackupScheduler(context);
         requests = new RequestPlanner(context, changes);
         schemas = new SchemaPlanner(context, changes);
         successors = new SuccessorCheck(context);
@@ -82,6 +84,7 @@ final class EpochPlanner implements DataPlanner {
         jobStates = jobs;
         successors.setJobs(jobs);
         batcher.setJobs(jobs);
+        verifier.setJobs(jobs);
         context.steps.retainPreparedEpochs(jobs);
     }
 
@@ -103,6 +106,7 @@ final class EpochPlanner implements DataPlanner {
     public Optional<CommitIntent> planIntent(TableView view) {
         CommitPlan plan = new CommitPlan();
         reconcilers.values().forEach(reconciler -> reconciler.reconcileJob(view, plan));
+        backups.updateBackups(view, jobStates);
         planFence.accept(view, plan);
         // No requirement can assert a property, so only a new head keeps a request in flight from adding its rows.
         if (epochBaseSnapshotId.equals(OptionalLong.of(view.getHeadSnapshotId()))
@@ -248,8 +252,8 @@ final class EpochPlanner implements DataPlanner {
         return update.hasChangeLayout() || update.hasAdoptWatermark();
     }
 
-    private void onMissingFile(CommitIntent.JobEpochs job, String location) {
+    private void discardEpochs(CommitIntent.JobEpochs job, String reason) {
         Optional.ofNullable(reconcilers.get(job.job()))
-                .ifPresent(reconciler -> reconciler.discardPreparedEpochs(job.epochs(), location));
+                .ifPresent(reconciler -> reconciler.discardPreparedEpochs(job.epochs(), reason));
     }
 }

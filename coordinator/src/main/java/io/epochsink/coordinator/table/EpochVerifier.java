@@ -1,6 +1,9 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
+import io.epochsink.protocol.Locations;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
@@ -8,16 +11,18 @@ import io.epochsink.table.api.StagedFileAge;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an old or retried epoch out of a request until its staged files are known to exist.
+ * Keeps an old or retried epoch out of a request until its staged files are known to exist, and has an expired one staged again.
  *
  * <p>After an outage every job needs the check. Each is committed soon after its own has ended, so no job waits long
  * for another's files. A result serves the calls up to the first that ends, so the request that ends an outage has a check of its own.
@@ -44,16 +49,31 @@ final class EpochVerifier {
         }
     }
 
+    private record Expiry(PreparedEpoch epoch, long nanos) {}
+
     private final CommitContext context;
-    private final BiConsumer<CommitIntent.JobEpochs, String> onMissingFile;
+    /** Takes epochs that must be staged again, and the reason. */
+    private final BiConsumer<CommitIntent.JobEpochs, String> onUnusableEpochs;
+
+    private final Map<String, Expiry> expiriesByJobUuid = new HashMap<>();
     private final Map<CommitIntent.JobEpochs, Check> checks = new LinkedHashMap<>();
 
     /** The epochs whose call has failed. They are checked whatever their age. */
     private final Set<CommitIntent.JobEpochs> retriedJobs = new HashSet<>();
 
-    EpochVerifier(CommitContext context, BiConsumer<CommitIntent.JobEpochs, String> onMissingFile) {
+    /** Their files are checked whatever their age, because they vanish if a lost mount returns. */
+    private Set<String> fileSystemJobs = Set.of();
+
+    EpochVerifier(CommitContext context, BiConsumer<CommitIntent.JobEpochs, String> onUnusableEpochs) {
         this.context = context;
-        this.onMissingFile = onMissingFile;
+        this.onUnusableEpochs = onUnusableEpochs;
+    }
+
+    void setJobs(List<JobState> jobs) {
+        fileSystemJobs = jobs.stream()
+                .filter(job -> Locations.isOnFileSystem(job.getLayout().getDataLocation()))
+                .map(job -> job.getSpec().getName())
+                .collect(Collectors.toSet());
     }
 
     /** Starts the checks that {@code jobs} need, and returns those that a request may hold now. If none, the alarm runs again. */
@@ -72,7 +92,13 @@ final class EpochVerifier {
         List<CommitIntent.JobEpochs> verified = new ArrayList<>();
         boolean isBatchComplete = true;
         for (CommitIntent.JobEpochs job : jobs) {
+            if (checkExpired(job)) {
+                onUnusableEpochs.accept(job, "staged files are older than " + StagedFileAge.MAX_UNCOMMITTED_AGE);
+                context.alarm.wakeNow();
+                continue;
+            }
             Check check = (!retriedJobs.isEmpty() && retriedJobs.contains(job))
+                            || fileSystemJobs.contains(job.job())
                             || job.epochs().stream()
                                     .anyMatch(epoch -> StagedFileAge.needsCheck(
                                             epoch.getClosedAtUnixMs(), context.loop.getUnixMillis()))
@@ -116,12 +142,27 @@ final class EpochVerifier {
                 .orElse("");
     }
 
-    private void startCheck(TableView base, CommitIntent.JobEpochs job, Check check) {
+    /** One epoch of a job expires in each {@code MAX_UNCOMMITTED_AGE} at most, so that a wrong clock cannot keep it from saving. */
+    private boolean checkExpired(CommitIntent.JobEpochs job) {
+        PreparedEpoch first = job.epochs().get(0);
+        if (!StagedFileAge.isExpired(first.getClosedAtUnixMs(), context.loop.getUnixMillis())) {
+            return false;
+        }
+        expiriesByJobUuid
+                .values()
+                .removeIf(expiry ->
+                        context.loop.getElapsed(expiry.nanos()).compareTo(StagedFileAge.MAX_UNCOMMITTED_AGE) >= 0);
+        return expiriesByJobUuid
+                .computeIfAbsent(job.jobUuid(), unused -> new Expiry(first, context.loop.getNanoTime()))
+                .epoch()
+                .equals(first);
+    }
 
+    private void startCheck(TableView base, CommitIntent.JobEpochs job, Check check) {
         check.calls.startCall(
                 context.store.findMissingFile(base, job),
                 missing -> missing.ifPresentOrElse(
-                        location -> onMissingFile.accept(job, location),
+                        location -> onUnusableEpochs.accept(job, "staged file %s is missing".formatted(location)),
                         () -> check.passedNanos = context.loop.getNanoTime()));
     }
 }

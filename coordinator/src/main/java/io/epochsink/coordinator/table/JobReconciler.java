@@ -98,9 +98,9 @@ final class JobReconciler {
         }
     }
 
-    void discardPreparedEpochs(List<PreparedEpoch> checked, String missingFile) {
+    void discardPreparedEpochs(List<PreparedEpoch> checked, String reason) {
         if (adoption == null && job.getPreparedList().containsAll(checked)) {
-            LOG.warn("Job {}: staged file {} is missing; its epoch is staged again", getName(), missingFile);
+            LOG.warn("Job {}: {}; its epoch is staged again", getName(), reason);
             adoption = new Adoption(context, job);
         }
     }
@@ -177,6 +177,8 @@ final class JobReconciler {
         awaitsSuccessorCheck = false;
         Comparison comparison = Comparison.compare(job, view);
         if (comparison instanceof Comparison.Consistent consistent) {
+            // The step ends with the view, not with the check that follows it.
+            var unused = context.steps.recordApplied(consistent.inTable());
             if (fileCheck.checkEpochs(job, view, consistent.inTable().getEpoch())) {
                 recordCommit(consistent.inTable(), consistent.countLostRows(job, view), plan);
             }

@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.PreparedEpoch;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The I/O of one table's sequencer, for one term. Calls may overlap, and none has an effect beyond the one it names. */
@@ -27,7 +28,18 @@ public interface TableStore extends AutoCloseable {
     /** Returns the location of a file of the job's epochs that is missing, or has another size. */
     CompletableFuture<Optional<String>> findMissingFile(TableView base, CommitIntent.JobEpochs job);
 
-    /** Returns the location of a manifest or data file of the committed {@code epochs} that is missing, although the head of {@code view} references it. */
+    /** Shortens a later {@link #findMissingLiveFile} for {@code epoch}. A repeated call has no effect. */
+    default void prefetchManifest(TableView view, PreparedEpoch epoch) {}
+
+    /** Copies the files of {@code epochs} to local storage, as far as it can, and discards all other copies. The future never fails. */
+    default CompletableFuture<Void> retainBackups(TableView view, Set<PreparedEpoch> epochs) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /**
+     * Returns the location of a manifest or data file of the committed {@code epochs} that is missing, although the head of {@code view} references it.
+     * A file that has a backup is stored again instead.
+     */
     CompletableFuture<Optional<String>> findMissingLiveFile(TableView view, List<PreparedEpoch> epochs);
 
     /** As {@link #findMissingLiveFile}, for the epochs up to {@code watermark} that {@code job} does not know, and that can be unsaved. */

@@ -151,6 +151,11 @@ public final class TableClient {
         return manifestLists.readHead(getName(), view.getMetadata());
     }
 
+    /** Stores the manifest list of the head of {@code main} again, if it is missing and this client has built it. */
+    public void restoreManifestList(LoadedTable view) {
+        Optional.ofNullable(view.getMetadata().currentSnapshot()).ifPresent(manifestLists::restoreList);
+    }
+
     /** Throws {@link InvalidJobException} if no snapshot can be added to the table. */
     public RequestBuilder startRequest(LoadedTable base) {
         TableChecks.checkCommittable(base.getName(), base.getMetadata());

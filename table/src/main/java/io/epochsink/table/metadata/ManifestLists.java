@@ -69,6 +69,12 @@ public final class ManifestLists {
             .maximumSize(CACHE_SIZE)
             .build();
 
+    /** By snapshot id, the {@link ManifestListHeader#epochsByJob} of the lists that this instance has encoded. */
+    private final Cache<Long, Map<String, Long>> encodedEpochs = CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
+            .maximumSize(CACHE_SIZE)
+            .build();
+
     private final byte[] syncMarker = new byte[DataFileConstants.SYNC_SIZE];
 
     /** The compressed Avro blocks of the latest list, so that a commit does not encode a backlog of manifests again. */
@@ -156,6 +162,7 @@ public final class ManifestLists {
     public byte[] encodeList(Snapshot snapshot, List<ManifestInfo> manifests, Map<String, Long> epochsByJob) {
         Map<String, String> metadata = ManifestListHeader.formatHeader(snapshot, epochsByJob);
         cacheList(snapshot, manifests);
+        encodedEpochs.put(snapshot.snapshotId(), epochsByJob);
         List<byte[]> parts = new ArrayList<>(List.of(encodeFile(metadata, List.of())));
         Map<List<ManifestInfo>, byte[]> previous = blocksByChunk;
         Map<List<ManifestInfo>, byte[]> current = new HashMap<>();
@@ -166,6 +173,17 @@ public final class ManifestLists {
         }
         blocksByChunk = current;
         return Bytes.concat(parts.toArray(byte[][]::new));
+    }
+
+    /** Stores the list of {@code snapshot} again, if it is missing and is among the latest that this instance has encoded. */
+    public void restoreList(Snapshot snapshot) {
+        Map<String, Long> epochsByJob = encodedEpochs.getIfPresent(snapshot.snapshotId());
+        List<ManifestInfo> manifests = cache.getIfPresent(getCacheKey(snapshot));
+        if (epochsByJob != null
+                && manifests != null
+                && storage.getObjectSize(snapshot.manifestListLocation()).isEmpty()) {
+            storage.putObject(snapshot.manifestListLocation(), encodeList(snapshot, manifests, epochsByJob));
+        }
     }
 
     /** Saves the read of a list that this process has written. */

@@ -15,6 +15,7 @@ import io.epochsink.simulation.store.TableState;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.StoredFile;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -151,6 +152,37 @@ class MaintenanceTest {
             scenario.runSeconds(90);
 
             assertThat(getHead(scenario).streamLocations()).allMatch(objects::hasObject);
+        });
+    }
+
+    /** The removal has listed the unreferenced files during the outage, and deletes them after every check. */
+    @Test
+    void filesOfAnHourAgoAreNotCommitted() {
+        cluster.runEachStep(1, (scenario, step) -> {
+            ObjectStore objects = scenario.world.objects;
+            scenario.runSeconds(10);
+            scenario.getTable().setDroppingAll(true);
+            scenario.runSeconds(25);
+            Set<String> retained = scenario.getTable().getState().getSnapshots().values().stream()
+                    .flatMap(Snapshot::streamLocations)
+                    .collect(Collectors.toSet());
+            List<String> orphans = objects.listFiles("table0/", "")
+                    .map(StoredFile::location)
+                    .filter(location -> !retained.contains(location))
+                    .toList();
+            Set<String> committed = new HashSet<>();
+            scenario.getTable().addListener(new TableListener() {
+                @Override
+                public void onRequestApplied(SimulatedRequest request) {
+                    getHead(scenario).streamLocations().forEach(committed::add);
+                }
+            });
+            scenario.runSeconds(3_700);
+
+            scenario.getTable().setDroppingAll(false);
+            scenario.runSeconds(90);
+
+            assertThat(committed).isNotEmpty().doesNotContainAnyElementsOf(orphans);
         });
     }
 

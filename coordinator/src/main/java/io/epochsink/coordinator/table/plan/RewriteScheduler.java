@@ -64,6 +64,7 @@ final class RewriteScheduler {
 
     private final class FinishedRewrite {
         final CallSlot verification = new CallSlot(context, "verify a rewrite");
+        final long finishedNanos = context.loop().getNanoTime();
         Rewrite rewrite;
 
         /** When this node last found its files. A compactor's result is no proof of them. */
@@ -137,6 +138,11 @@ final class RewriteScheduler {
         if (!isCommitDue(settings)) {
             return Optional.empty();
         }
+        // A rewrite waits for up to a third of the interval in any case.
+        Duration maxAge =
+                StagedFileAge.MAX_UNCOMMITTED_AGE.plus(settings.interval().dividedBy(3));
+        hasNewInput |= finished.removeIf(
+                entry -> context.loop().getElapsed(entry.finishedNanos).compareTo(maxAge) >= 0);
         renewVerifications();
         List<Rewrite> rewrites = finished.stream()
                 .filter(entry -> entry.isVerifiedWithin(MAX_UNVERIFIED_AGE))

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the schema of each key or value of one partition before its record is logged, so that staging need not wait. */
 final class SchemaResolver {
-    /** Spares the partition a pause and another fetch if the registry answers promptly. */
+    /** Spares the partition a pause and another fetch if the registry answers promptly. It counts from the request, which all partitions share. */
     private static final Duration INLINE_WAIT = Duration.ofMillis(20);
     /** Corrupt records have many unknown ids, and each would otherwise hold its partition for the whole lag. */
     private static final int LATER_ID_SPEEDUP = 30;
@@ -145,8 +145,10 @@ final class SchemaResolver {
         if (blocks || outcome.isDone()) {
             return outcome.join();
         }
+        long remainingNanos = request.sendTimeNanos() + INLINE_WAIT.toNanos() - System.nanoTime();
         return !isWaiting
-                && outcome.completeOnTimeout(false, INLINE_WAIT.toMillis(), TimeUnit.MILLISECONDS)
+                && remainingNanos > 0
+                && outcome.completeOnTimeout(false, remainingNanos, TimeUnit.NANOSECONDS)
                         .join();
     }
 

@@ -69,7 +69,9 @@ final class EpochValidator {
                             answer.leaderEpoch(),
                             answer.endOffset()),
                     position.topicId);
-            if (answer.leaderEpoch() < 0 || answer.endOffset() < position.offset) {
+            if (answer.leaderEpoch() < 0
+                    ? !position.listener.checksUndefinedEpoch(position.topicId)
+                    : answer.endOffset() < position.offset) {
                 position.reportError(new LogTruncationException(Map.of(position.partition, position.offset), Map.of()));
             } else {
                 position.needsValidation = false;

@@ -21,6 +21,11 @@ final class FetchPosition {
         /** Takes a leader's answer before the client compares it with the position, and before it fetches from that leader. */
         default void onEpochEnd(EpochEnd end, Uuid topicId) {}
 
+        /** Returns whether {@link #onEpochEnd} decides on a leader that lacks the epoch. Otherwise that counts as a truncation. */
+        default boolean checksUndefinedEpoch(Uuid topicId) {
+            return false;
+        }
+
         /** Takes an error that new metadata does not resolve. The client repeats the request unless the position is removed. */
         default void onError(KafkaException error, Uuid topicId) {
             throw error;

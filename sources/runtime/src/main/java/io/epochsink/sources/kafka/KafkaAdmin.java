@@ -1,5 +1,7 @@
 package io.epochsink.sources.kafka;
 
+import com.google.common.annotations.VisibleForTesting;
+import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.epochsink.runtime.DaemonThreads;
@@ -12,13 +14,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.AlterConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeClusterResult;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -33,6 +38,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -47,9 +53,12 @@ final class KafkaAdmin {
     private static final int TIMEOUT_MS = 5_000;
     private static final Duration MIN_REPLACEMENT_INTERVAL = Duration.ofSeconds(10);
     private static final Duration MAX_REUSE_AGE = Duration.ofSeconds(3);
+    private static final Duration MIN_LOGIN_INTERVAL = Duration.ofSeconds(2);
 
     private final Map<String, Object> config;
     private @Nullable Admin client;
+    private volatile @Nullable Admin refusedClient;
+    private long nextLoginNanos;
     private boolean isClosed;
     private List<String> replacedServers = List.of();
     private long reuseDeadlineNanos = System.nanoTime();
@@ -65,8 +74,8 @@ final class KafkaAdmin {
     }
 
     Collection<Node> fetchBrokers(int timeoutMs) {
-        return awaitResult(getClient()
-                .describeCluster(new DescribeClusterOptions().timeoutMs(timeoutMs))
+        DescribeClusterOptions options = new DescribeClusterOptions().timeoutMs(timeoutMs);
+        return awaitResult(sendRequest(admin -> admin.describeCluster(options), DescribeClusterResult::nodes)
                 .nodes());
     }
 
@@ -116,9 +125,11 @@ final class KafkaAdmin {
     /** Blocks, and throws the {@link KafkaException} with which the request failed. */
     TopicDescription describeTopic(String topic) {
         DescribeTopicsOptions options = new DescribeTopicsOptions().timeoutMs(TIMEOUT_MS);
-        return Objects.requireNonNull(
-                awaitResult(getClient().describeTopics(List.of(topic), options).allTopicNames())
-                        .get(topic));
+        return Objects.requireNonNull(awaitResult(sendRequest(
+                                admin -> admin.describeTopics(List.of(topic), options),
+                                DescribeTopicsResult::allTopicNames)
+                        .allTopicNames())
+                .get(topic));
     }
 
     /**
@@ -137,10 +148,9 @@ final class KafkaAdmin {
         return offsets;
     }
 
-    /** Blocks, and throws the {@link KafkaException} with which the request failed. */
-    ListOffsetsResult.ListOffsetsResultInfo fetchLogStart(TopicPartition partition) {
-        return awaitResult(requestOffsets(List.of(partition), OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED)
-                .partitionResult(partition));
+    /** Requests the offset before which each partition's records are deleted. */
+    ListOffsetsResult requestLogStarts(Collection<TopicPartition> partitions) {
+        return requestOffsets(partitions, OffsetSpec.earliest(), IsolationLevel.READ_COMMITTED);
     }
 
     /** Blocks. The result is -1 or absent for a partition whose broker does not know its highest timestamp. */
@@ -192,7 +202,24 @@ final class KafkaAdmin {
             Collection<TopicPartition> partitions, OffsetSpec spec, IsolationLevel isolation) {
         Map<TopicPartition, OffsetSpec> specs = new HashMap<>();
         partitions.forEach(partition -> specs.put(partition, spec));
-        return getClient().listOffsets(specs, new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MS));
+        ListOffsetsOptions options = new ListOffsetsOptions(isolation).timeoutMs(TIMEOUT_MS);
+        return sendRequest(admin -> admin.listOffsets(specs, options), ListOffsetsResult::all);
+    }
+
+    /**
+     * Replaces the client if the request's login is refused. A client whose metadata request was refused repeats that
+     * error without connecting, until {@code metadata.max.age.ms} has passed.
+     */
+    private <R> R sendRequest(Function<Admin, R> request, Function<R, KafkaFuture<?>> getOutcome) {
+        Admin sender = getClient();
+        R result = request.apply(sender);
+        var unused = getOutcome.apply(result).whenComplete((ignored, error) -> {
+            if (error != null
+                    && Throwables.getCausalChain(error).stream().anyMatch(AuthenticationException.class::isInstance)) {
+                refusedClient = sender;
+            }
+        });
+        return result;
     }
 
     /** The result maps a partition without a committed offset to null. */
@@ -238,11 +265,16 @@ final class KafkaAdmin {
         client = null;
     }
 
-    private synchronized Admin getClient() {
+    @VisibleForTesting
+    synchronized Admin getClient() {
         if (isClosed) {
             throw new TimeoutException("The Kafka admin client is closed");
         }
+        if (client != null && client.equals(refusedClient) && System.nanoTime() - nextLoginNanos >= 0) {
+            retireClient();
+        }
         if (client == null) {
+            nextLoginNanos = System.nanoTime() + MIN_LOGIN_INTERVAL.toNanos();
             Map<String, Object> clientConfig = new HashMap<>(config);
             if (!replacedServers.isEmpty()) {
                 clientConfig.put(AdminClientConfig.BOOTSTRAP_SERVERS_CONFIG, replacedServers);

@@ -46,6 +46,7 @@ final class KafkaCluster implements AutoCloseable {
             Executors.newFixedThreadPool(MAX_GROUP_COMMIT_COUNT, DaemonThreads.createFactory("kafka-mirror"));
     private final EndOffsetRequests highWatermarks;
     private final EndOffsetRequests stableOffsets;
+    private final EndOffsetRequests logStarts;
     private final Lock searchLock = new ReentrantLock(/* fair= */ true);
     private final List<FetcherUse> fetcherUses = new ArrayList<>();
 
@@ -59,6 +60,7 @@ final class KafkaCluster implements AutoCloseable {
                 () -> new BrokerConnections(properties.createConsumerConfig(bootstrapServers), null), admin);
         this.highWatermarks = new EndOffsetRequests(admin::requestHighWatermarks);
         this.stableOffsets = new EndOffsetRequests(admin::requestStableOffsets);
+        this.logStarts = new EndOffsetRequests(admin::requestLogStarts);
         scheduler.execute(KafkaCluster::loadSnappyLibrary);
     }
 
@@ -176,6 +178,7 @@ final class KafkaCluster implements AutoCloseable {
                 "kafka-fetcher-" + index,
                 properties.createConsumerConfig(bootstrapServers),
                 admin,
+                logStarts,
                 memory.getShareBytes(index),
                 memory.getResponseMemory());
         FetcherUse use = new FetcherUse(fetcher, index, ArrayListMultimap.create());

@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthenticationException;
@@ -50,10 +51,12 @@ final class PartitionFetcher {
 
     private final Map<String, Object> config;
     private final KafkaAdmin admin;
+    private final EndOffsetRequests logStarts;
     private final long memoryBytes;
     private final ResponseMemory responseMemory;
     private final Thread thread;
     private final Queue<PartitionSlice> addedSlices = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> completedLookups = new ConcurrentLinkedQueue<>();
     private final Set<CloseForecast> forecasts = new CopyOnWriteArraySet<>();
     private final Map<String, BrokerViews> offeredViewsByTopic = new ConcurrentHashMap<>();
     private final Map<TopicPartition, PartitionSlice> fetchedSlices = new HashMap<>();
@@ -69,11 +72,13 @@ final class PartitionFetcher {
             String threadName,
             Map<String, Object> config,
             KafkaAdmin admin,
+            EndOffsetRequests logStarts,
             long memoryBytes,
             ResponseMemory responseMemory) {
         this.responseMemory = responseMemory;
         this.config = config;
         this.admin = admin;
+        this.logStarts = logStarts;
         this.memoryBytes = memoryBytes;
         this.thread = SourceThreads.createThread(threadName, this::fetchUntilClosed);
         thread.start();
@@ -143,6 +148,9 @@ final class PartitionFetcher {
     }
 
     private void fetchOnce() {
+        for (Runnable task = completedLookups.poll(); task != null; task = completedLookups.poll()) {
+            task.run();
+        }
         if (!addedSlices.isEmpty()) {
             startAddedSlices();
         }
@@ -294,6 +302,11 @@ final class PartitionFetcher {
         }
 
         @Override
+        public boolean checksUndefinedEpoch(Uuid topicId) {
+            return topicId.toString().equals(slice.getSlice().getIdentity());
+        }
+
+        @Override
         public void onError(KafkaException error, Uuid topicId) {
             if (error instanceof OffsetOutOfRangeException outOfRange) {
                 updateSlice(topicId, () -> handleOutOfRange(outOfRange));
@@ -341,17 +354,44 @@ final class PartitionFetcher {
         }
 
         private void handleOutOfRange(OffsetOutOfRangeException error) {
+            if (error instanceof LogTruncationException) {
+                // onEpochEnd has stopped a truncated slice. Another one needs a seek, which validates it again.
+                pauseSlice(slice, slice.whenAppendable());
+                return;
+            }
             TopicPartition partition = slice.getPartition();
-            // onEpochEnd has stopped a truncated slice. Another one needs a seek, which validates it again.
-            if (!(error instanceof LogTruncationException)) {
-                ListOffsetsResultInfo logStart = admin.fetchLogStart(partition);
-                if (error.offsetOutOfRangePartitions().getOrDefault(partition, 0L) >= logStart.offset()) {
+            long fetchedOffset = error.offsetOutOfRangePartitions().getOrDefault(partition, 0L);
+            int leaderId = Objects.requireNonNull(client)
+                    .getMetadata()
+                    .currentLeader(partition)
+                    .leader
+                    .map(Node::id)
+                    .orElse(-1);
+            if (removeSlice(slice)) {
+                var lookup = Objects.requireNonNull(
+                        logStarts.requestOffsets(Map.of(partition, leaderId)).get(partition));
+                var unused = lookup.whenComplete((ignored, failure) -> {
+                    completedLookups.add(() -> applyLogStart(fetchedOffset, lookup));
+                    wakeUp();
+                });
+            }
+        }
+
+        private void applyLogStart(long fetchedOffset, CompletableFuture<ListOffsetsResultInfo> lookup) {
+            if (!slice.isActive()) {
+                return;
+            }
+            // It has no position in the client, and each outcome below removes it again.
+            fetchedSlices.put(slice.getPartition(), slice);
+            updateSlice(verifiedTopicId, () -> {
+                ListOffsetsResultInfo logStart = lookup.join();
+                if (fetchedOffset >= logStart.offset()) {
                     throw TruncationException.createAtUnknownOffset(
-                            partition, slice.getSlice().getNextOffset());
+                            slice.getPartition(), slice.getSlice().getNextOffset());
                 }
                 slice.skipDeletedOffsets(logStart.offset(), logStart.leaderEpoch());
-            }
-            pauseSlice(slice, slice.whenAppendable());
+                pauseSlice(slice, slice.whenAppendable());
+            });
         }
     }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -94,11 +95,8 @@ final class StartFingerprints {
                 if (unreadOffsets.size() < unreadCount) {
                     timer.reset(READ_TIMEOUT.toMillis());
                 } else if (timer.isExpired()) {
-                    // An older broker's compaction can remove a partition's last batch.
-                    if (isCompacted()) {
-                        return;
-                    }
-                    throw new KafkaException("no batch arrived within " + READ_TIMEOUT.toSeconds() + " s");
+                    checkCompacted();
+                    return;
                 }
             }
         } catch (KafkaException e) {
@@ -106,11 +104,16 @@ final class StartFingerprints {
         }
     }
 
-    private boolean isCompacted() {
-        return cluster.getAdmin()
-                .fetchCleanupPolicy(unreadOffsets.keySet().iterator().next().topic())
-                .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
-                .isPresent();
+    /** An older broker's compaction can remove a partition's last batch, and nothing else excuses a fetch without one. */
+    private void checkCompacted() {
+        String topic = unreadOffsets.keySet().iterator().next().topic();
+        Optional<String> policy = cluster.getAdmin().fetchCleanupPolicy(topic);
+        if (!policy.orElse("").contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+            throw new KafkaException("no batch arrived within " + READ_TIMEOUT.toSeconds() + " s"
+                    + (policy.isPresent()
+                            ? ""
+                            : ". If the topic is compacted, grant the writer DescribeConfigs on topic " + topic));
+        }
     }
 
     private final class HashListener implements FetchPosition.Listener {

@@ -41,6 +41,9 @@ final class TruncationCheck {
     /** The last offset of the batch that has the hashed offset, when it was last fetched; -1 before that. */
     private volatile long hashedBatchLastOffset = -1;
 
+    /** The next offset if the leader lacks the epoch of the batch before it, which only deletion explains; otherwise -1. */
+    private volatile long unconfirmedOffset = -1;
+
     /** The leader epoch to which all brokers confirm that the partition has gone back, as after a restore. */
     private volatile int regressedLeaderEpoch = Integer.MAX_VALUE;
 
@@ -142,19 +145,31 @@ final class TruncationCheck {
                     "the leader of partition %s has the epoch %d, below the %d of the last record that was read, so it may be deposed"
                             .formatted(partition, end.currentEpoch(), end.requestedEpoch()));
         } else if (end.foundEpoch() < 0 || end.endOffset() < 0) {
-            throw TruncationException.createAtUnknownOffset(partition, nextOffset);
+            // A leader knows its own epoch, unless its replica has moved to another disk and has no batch of that
+            // epoch.
+            if (end.currentEpoch() < end.requestedEpoch()) {
+                throw TruncationException.createAtUnknownOffset(partition, nextOffset);
+            }
+            unconfirmedOffset = KafkaFingerprints.isUpperBound(getFingerprint()) ? -1 : nextOffset;
+            if (unconfirmedOffset > logStartOffset && !isRereading) {
+                isSeekRequested = true;
+            }
         } else if (lacksEpoch || end.endOffset() < nextOffset) {
             // The end of another epoch, or of one that a restored broker has continued, is only an upper bound.
             boolean isExact = end.foundEpoch() == end.requestedEpoch() && end.foundEpoch() < end.currentEpoch();
             throw TruncationException.createAtOffset(
                     partition, Math.min(end.endOffset(), Math.max(0, nextOffset - 1)), isExact, nextOffset);
         } else {
+            unconfirmedOffset = -1;
             hasLeaderChanged = end.requestedEpoch() < end.currentEpoch();
         }
     }
 
     /** Throws {@link TruncationException} if a fetch starts with another batch than the slice had at its hashed offset. */
     void checkFirstBatch(FetchedBatches batches) {
+        if (unconfirmedOffset > logStartOffset && !isAccepted()) {
+            throw TruncationException.createAtUnknownOffset(partition, slice.getNextOffset());
+        }
         long fingerprint = getFingerprint();
         findHashedOffset()
                 .ifPresent(offset -> batches.findFirstBatch(offset).ifPresent(batch -> {

@@ -3,16 +3,22 @@ package io.epochsink.sources.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.primitives.Longs;
 import com.google.type.FractionProto;
 import io.epochsink.kafkabroker.FakeRegistry;
+import io.epochsink.protocol.v1.TableLayout;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +32,28 @@ class SchemaLookupTest extends RegistryTest {
         FormatFixture job = createJob("avro", Map.of());
         registry.answerNotFound(3);
         assertThat(job.listRows(value)).containsExactly(Map.of("id", 1));
+    }
+
+    /** All partitions are on one thread, which other jobs share. A wait of 20 ms for each would take 20 s. */
+    @Test
+    void partitionsShareOneWaitForAHungRegistry() throws IOException {
+        try (ServerSocket hungRegistry = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            Map<String, Object> source = createSource("avro", Map.of());
+            source.put("schema_registry_url", "http://127.0.0.1:" + hungRegistry.getLocalPort());
+            FormatFixture job = new FormatFixture(directory, source, "id int");
+            TableLayout layout = job.table.createLayout("parcels").build();
+            List<PayloadEncoder> encoders = Stream.generate(() -> job.formats.createEncoder(job.loggedSource, layout))
+                    .limit(1_000)
+                    .toList();
+            ConsumerRecord<ByteBuffer, ByteBuffer> record =
+                    createRecord(null, FakeRegistry.prependHeader(1, parseHex("02")));
+            Stopwatch stopwatch = Stopwatch.createStarted();
+
+            encoders.forEach(
+                    encoder -> assertThat(encoder.tryEncodeRecord(record)).isNull());
+
+            assertThat(stopwatch.elapsed()).isLessThan(Duration.ofSeconds(10));
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.epochsink.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,19 @@ class BrokerViewsTest {
         assertThat(isConfirmed(Map.of(1, allInSync, 2, allInSync))).isFalse();
         assertThat(isConfirmed(Map.of(1, createResponse(1, 5, 1, 2), 2, allInSync)))
                 .isTrue();
+    }
+
+    /** Broker 1 is cut off from the controller, which has then elected broker 2 in an unclean election. */
+    @Test
+    void leaderIsNotConfirmedAfterTheElectionOfAReplicaThatIsNotInSync() {
+        MetadataResponse stale = createResponse(1, 5, 1);
+        stale.data().topics().find("t").partitions().get(0).setReplicaNodes(List.of(1, 2));
+
+        boolean isConfirmed = isConfirmed(Map.of(1, stale));
+
+        KnownIssue.expectFailure(
+                "A Kafka replica that is not in sync becomes the leader",
+                () -> assertThat(isConfirmed).isFalse());
     }
 
     private static boolean isConfirmed(Map<Integer, MetadataResponse> responsesByBroker) {

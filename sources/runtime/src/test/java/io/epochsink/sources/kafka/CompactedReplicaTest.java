@@ -2,11 +2,14 @@ package io.epochsink.sources.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.sources.format.RecordFormats;
 import io.epochsink.sources.options.KafkaOptions;
+import io.epochsink.sources.spi.SourceException;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.ByteBuffer;
@@ -98,6 +101,28 @@ class CompactedReplicaTest {
         assertThat(writer.getNextOffset()).isEqualTo(2);
     }
 
+    @Test
+    void stopsAtARecordThatALeaderWithoutItsEpochHasNotDeleted() {
+        fetchRecord(0, PRODUCER_ID);
+        slice.getTruncationCheck().checkEpochEnd(new EpochEnd(slice.getPartition(), 0, 1, -1, -1));
+
+        assertThatThrownBy(() -> fetchRecord(1, PRODUCER_ID)).isInstanceOf(TruncationException.class);
+    }
+
+    /** The broker has lost the segment of offset 1, whose record was never compacted. */
+    @Test
+    void stopsAtALostSegment() {
+        fetchRecord(0, PRODUCER_ID);
+        MemoryRecords nextBatch = MemoryRecords.withIdempotentRecords(
+                2, Compression.NONE, PRODUCER_ID, (short) 0, 2, 0, new SimpleRecord(0, new byte[1], new byte[1]));
+
+        Throwable error = catchThrowable(() -> appendBatch(nextBatch, 1));
+
+        KnownIssue.expectFailure(
+                "A Kafka broker loses a segment of a compacted topic",
+                () -> assertThat(error).isInstanceOf(SourceException.class));
+    }
+
     private void rereadThrough(long lastOffset, long producerId) {
         for (long offset = slice.getTruncationCheck().startSeek().offset(); offset <= lastOffset; offset++) {
             fetchRecord(offset, producerId);
@@ -130,10 +155,13 @@ class CompactedReplicaTest {
     }
 
     private void appendBatch(MemoryRecords batch) {
+        appendBatch(batch, batch.firstBatch().baseOffset());
+    }
+
+    private void appendBatch(MemoryRecords batch, long fetchOffset) {
         PartitionData data = new PartitionData().setRecords(batch).setLastStableOffset(stableOffset);
         try (DecompressionBuffers buffers = new DecompressionBuffers();
-                PartitionRecords records = new PartitionRecords(
-                        slice.getPartition(), batch.firstBatch().baseOffset(), data, buffers)) {
+                PartitionRecords records = new PartitionRecords(slice.getPartition(), fetchOffset, data, buffers)) {
             assertThat(slice.appendRecords(records, new io.epochsink.writer.RecordBatch()))
                     .isTrue();
         }

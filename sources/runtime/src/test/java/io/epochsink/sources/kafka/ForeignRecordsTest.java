@@ -42,6 +42,7 @@ class ForeignRecordsTest extends SingleBrokerTest {
                     "fetcher",
                     new ClientProperties(Map.of()).createConsumerConfig(broker.getBootstrapServers()),
                     admin,
+                    new EndOffsetRequests(admin::requestLogStarts),
                     32 << 20,
                     new ResponseMemory(16 << 20, 256 << 20));
             try {

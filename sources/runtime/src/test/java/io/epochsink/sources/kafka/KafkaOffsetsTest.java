@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Maps;
+import io.epochsink.protocol.v1.Slice;
+import io.epochsink.protocol.v1.TableLayout;
+import io.epochsink.sources.format.RecordFormats;
+import io.epochsink.sources.options.KafkaOptions;
 import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeSliceWriter.Appended;
@@ -16,13 +21,18 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ForkJoinPool;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -221,5 +231,61 @@ class KafkaOffsetsTest extends SingleBrokerTest {
                         "parcels", KafkaFixture.parseOptions(kafka.topic, ", 'start_from': {'group': 'typo'}")),
                 List.of());
         assertThat(writer.waitForFailure()).endsWith("-0 has records, but consumer group typo has no offset for it");
+    }
+
+    @Test
+    void lookupOfALogStartDelaysNoOtherPartition() throws Exception {
+        kafka.createTopic(2);
+        kafka.produceValues(0, createValues(0, 10));
+        kafka.deleteRecordsBefore(5);
+        KafkaFutureImpl<ListOffsetsResultInfo> heldResult = new KafkaFutureImpl<>();
+        CountDownLatch lookupCount = new CountDownLatch(1);
+        KafkaAdmin admin = new KafkaAdmin(Map.of("bootstrap.servers", broker.getBootstrapServers()));
+        PartitionFetcher fetcher = new PartitionFetcher(
+                "fetcher",
+                new ClientProperties(Map.of()).createConsumerConfig(broker.getBootstrapServers()),
+                admin,
+                new EndOffsetRequests(partitions -> {
+                    lookupCount.countDown();
+                    return new ListOffsetsResult(Maps.toMap(partitions, partition -> heldResult));
+                }),
+                32 << 20,
+                new ResponseMemory(16 << 20, 256 << 20));
+        try {
+            FakeSliceWriter expired = addSlice(fetcher, 0);
+            FakeSliceWriter other = addSlice(fetcher, 1);
+            waitUntil(() -> lookupCount.getCount() == 0);
+
+            kafka.produceValues(1, createValues(0, 3));
+
+            waitForValues(other, createValues(0, 3));
+            heldResult.complete(new ListOffsetsResultInfo(5, -1, Optional.of(0)));
+            waitUntil(() -> expired.getNextOffset() == 10);
+            assertThat(expired.getTexts().get(0)).contains("lost offsets 0 to 4");
+            assertThat(expired.getTexts().subList(1, 6)).isEqualTo(createValues(5, 10));
+        } finally {
+            fetcher.close(Duration.ofSeconds(5));
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private FakeSliceWriter addSlice(PartitionFetcher fetcher, int partition) throws Exception {
+        Slice slice = Slice.newBuilder()
+                .setName(kafka.topic + "-" + partition)
+                .setIdentity(TopicIdCheck.getTopicId(broker.getAdmin()
+                        .describeTopics(List.of(kafka.topic))
+                        .topicNameValues()
+                        .get(kafka.topic)
+                        .get()))
+                .build();
+        FakeSliceWriter sliceWriter = new FakeSliceWriter(partition, slice, 0);
+        KafkaOptions options = KafkaFixture.parseOptions(kafka.topic, ", 'on_lost_offsets': 'bad_record'");
+        fetcher.addSlices(List.of(new PartitionSlice(
+                writer,
+                sliceWriter,
+                options,
+                new RecordFormats(Map.of()).createEncoder(options, TableLayout.getDefaultInstance()),
+                topic -> false)));
+        return sliceWriter;
     }
 }

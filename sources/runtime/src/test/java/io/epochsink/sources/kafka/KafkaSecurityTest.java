@@ -13,14 +13,20 @@ import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import javax.security.auth.Subject;
 import javax.security.auth.callback.CallbackHandler;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The source against a listener that requires TLS and SASL. */
 class KafkaSecurityTest {
     private static final String LOGIN_MODULE = "org.apache.kafka.common.security.plain.PlainLoginModule required ";
+    private static final int SESSION_LIFETIME_MS = 3_000;
     private static KafkaBroker broker;
     private static BrokerCertificate certificate;
 
@@ -38,6 +45,7 @@ class KafkaSecurityTest {
         certificate = BrokerCertificate.createCertificate(directory);
         Map<String, String> settings = new HashMap<>(certificate.getBrokerSettings("SASL_SSL"));
         settings.put("sasl.enabled.mechanisms", "PLAIN");
+        settings.put("connections.max.reauth.ms", Integer.toString(SESSION_LIFETIME_MS));
         settings.put("listener.name.secure.plain.sasl.jaas.config", LOGIN_MODULE + "user_sink=\"right-password\";");
         broker = KafkaBroker.start(directory, settings);
     }
@@ -45,6 +53,11 @@ class KafkaSecurityTest {
     @AfterAll
     static void stopBroker() {
         broker.close();
+    }
+
+    @AfterEach
+    void resetPassword() {
+        RotatingLoginModule.resetPassword();
     }
 
     @Test
@@ -111,6 +124,39 @@ class KafkaSecurityTest {
         }
     }
 
+    /** A client whose metadata request fails to reauthenticate repeats that error for metadata.max.age.ms. */
+    @Test
+    void adminClientRecoversFromARefusedReauthentication() throws InterruptedException {
+        KafkaAdmin admin = new KafkaAdmin(new HashMap<>(
+                createSettings(RotatingLoginModule.class.getName() + " required username=sink password=unused;")));
+        RotatingLoginModule.setPassword("right-password");
+        try {
+            waitUntil(() -> canLogIn(admin));
+            RotatingLoginModule.setPassword("expired");
+            Thread.sleep(SESSION_LIFETIME_MS);
+            // A request for an unknown broker makes the client request metadata.
+            ConfigResource unknownBroker = new ConfigResource(ConfigResource.Type.BROKER, "99");
+            assertThatThrownBy(admin.getClient()
+                            .describeConfigs(List.of(unknownBroker))
+                            .all()::get)
+                    .hasRootCauseInstanceOf(SaslAuthenticationException.class);
+
+            RotatingLoginModule.setPassword("right-password");
+
+            waitUntil(() -> canLogIn(admin));
+        } finally {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private static boolean canLogIn(KafkaAdmin admin) {
+        try {
+            return !admin.fetchBrokers().isEmpty();
+        } catch (AuthenticationException | TimeoutException e) {
+            return false;
+        }
+    }
+
     @Test
     void refusesAnInvalidJaasConfigWithoutQuotingIt() {
         assertThatThrownBy(() -> createFixture("first\"remainder"))
@@ -122,8 +168,16 @@ class KafkaSecurityTest {
     /** Lets a test replace the password of running clients. */
     public static final class RotatingLoginModule extends PlainLoginModule {
         private static final List<Subject> SUBJECTS = new CopyOnWriteArrayList<>();
+        /** Replaces the configured password of later logins, unless it is empty. */
+        private static String currentPassword = "";
 
-        static void setPassword(String password) {
+        static synchronized void resetPassword() {
+            SUBJECTS.clear();
+            currentPassword = "";
+        }
+
+        static synchronized void setPassword(String password) {
+            currentPassword = password;
             for (Subject subject : SUBJECTS) {
                 subject.getPrivateCredentials().add(password);
                 subject.getPrivateCredentials().retainAll(List.of(password));
@@ -133,7 +187,14 @@ class KafkaSecurityTest {
         @Override
         public void initialize(Subject subject, CallbackHandler handler, Map<String, ?> state, Map<String, ?> options) {
             super.initialize(subject, handler, state, options);
+            addSubject(subject);
+        }
+
+        private static synchronized void addSubject(Subject subject) {
             SUBJECTS.add(subject);
+            if (!currentPassword.isEmpty()) {
+                setPassword(currentPassword);
+            }
         }
     }
 
@@ -142,10 +203,14 @@ class KafkaSecurityTest {
     }
 
     private static KafkaFixture createFixtureWithJaas(String jaasConfig) {
+        return new KafkaFixture(broker, createSettings(jaasConfig));
+    }
+
+    private static Map<String, String> createSettings(String jaasConfig) {
         Map<String, String> settings = new HashMap<>(certificate.getClientSettings("SASL_SSL"));
         settings.put("bootstrap.servers", broker.getSecureBootstrapServers());
         settings.put("sasl.mechanism", "PLAIN");
         settings.put("sasl.jaas.config", jaasConfig);
-        return new KafkaFixture(broker, settings);
+        return settings;
     }
 }

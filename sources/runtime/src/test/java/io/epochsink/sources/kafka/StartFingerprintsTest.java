@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import io.epochsink.kafkabroker.KafkaBroker;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
@@ -44,6 +45,8 @@ class StartFingerprintsTest {
                 directory,
                 Map.of(
                         "authorizer.class.name", "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+                        "broker.session.timeout.ms", "3000",
+                        "broker.heartbeat.interval.ms", "300",
                         "allow.everyone.if.no.acl.found", "true"));
     }
 
@@ -95,6 +98,26 @@ class StartFingerprintsTest {
         waitUntil(() -> cluster.getAdmin().fetchCleanupPolicy(kafka.topic).isEmpty());
 
         assertThatThrownBy(this::readFingerprints).hasMessageContaining("Not authorized");
+    }
+
+    @Test
+    void missingLastBatchNamesThePermissionThatExcusesIt() throws Exception {
+        broker.createTopic(kafka.topic, 1, Map.of("cleanup.policy", "compact"));
+        kafka.produceValues(0, createValues(0, 1));
+        TopicPartition partition = new TopicPartition(kafka.topic, 0);
+        broker.kill();
+        Files.createFile(broker.getLogDirectory(partition).resolve("%020d.log".formatted(2)));
+        broker.restart();
+        broker.getAdmin()
+                .createAcls(List.of(new AclBinding(
+                        new ResourcePattern(ResourceType.TOPIC, kafka.topic, PatternType.LITERAL),
+                        new AccessControlEntry("User:*", "*", AclOperation.READ, AclPermissionType.ALLOW))))
+                .all()
+                .get();
+        waitUntil(() -> cluster.getAdmin().fetchCleanupPolicy(kafka.topic).isEmpty());
+
+        assertThatThrownBy(() -> StartFingerprints.readFingerprints(cluster, Map.of(partition, 2L)))
+                .hasMessageContaining("grant the writer DescribeConfigs on topic " + kafka.topic);
     }
 
     private void produceOneRecordToEachPartition() throws Exception {

@@ -79,6 +79,10 @@ public final class LogSpiller {
         isStopped = true;
     }
 
+    boolean isHalfFull() {
+        return memory.getUsedBytes() >= blockedLimitBytes;
+    }
+
     boolean isStopped() {
         return isStopped;
     }

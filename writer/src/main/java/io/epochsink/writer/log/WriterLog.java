@@ -295,6 +295,10 @@ public final class WriterLog {
 
     /** Starts a spill if a record from before the previous call is still unsaved, or if no round can save the records. */
     synchronized void spillOldRecords() {
+        // No round frees the memory of a log without slices, and the source can replay its records.
+        if (appenders.isEmpty() && hasOldRecords && files.isBehind() && spiller.isHalfFull()) {
+            store.deleteSegments(segment -> segment.getMemoryBytes() > 0);
+        }
         hasOldRecords = appenders.isEmpty() && store.getMemoryBytes() > 0;
         for (SliceAppender appender : appenders.values()) {
             hasOldRecords |= appender.getSavedOffset() < appender.previousCheckOffset;

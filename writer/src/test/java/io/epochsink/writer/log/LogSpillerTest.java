@@ -22,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,21 +171,44 @@ class LogSpillerTest {
         }
     }
 
-    @Test
-    void logOfADeletedJobOnAFullDiskLeavesMemoryForAnotherLog() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void logOfADeletedJobOnAFullDiskLeavesMemoryForAnotherLog(boolean isHung) throws IOException {
         disk.capacityBytes = 0;
         LogFixture deleted = openLog(disk);
         appendUntil(deleted.rewind(Map.of(0, 0L)).appenders().get(0), Long.MAX_VALUE);
         deleted.log.revokeAppenders();
         for (int index = 0; index < 10; index++) {
-            checkLogs();
+            spiller.checkLogs();
+            if (!isHung) {
+                diskTasks.runDueTasks();
+            }
         }
 
         appendUntil(appender, Long.MAX_VALUE);
 
+        assertThat(fixture.log.getStatistics().bytes()).isGreaterThan(MEMORY_BYTES / 4);
+        assertThat(deleted.rewind(Map.of(0, 0L)).appenders().get(0).getNextOffset())
+                .isZero();
+    }
+
+    @Test
+    void largeRecordsOfAStalledJobOnAFullDiskLeaveMemoryForAnotherLog() {
+        disk.capacityBytes = 0;
+        byte[] payload = new byte[(int) MEMORY_BYTES / 40];
+        Map<Integer, Long> offsets =
+                IntStream.range(0, 64).boxed().collect(Collectors.toMap(slice -> slice, slice -> 0L));
+        for (SliceAppender stalled : openLog(disk).rewind(offsets).appenders()) {
+            var unused = stalled.tryAppend(0, 1, 0, RecordEncoding.JSON, payload, 0, payload.length);
+        }
+        for (int index = 0; index < 10; index++) {
+            checkLogs();
+        }
+
+        AppendStatus status = appender.tryAppend(0, 1, 0, RecordEncoding.JSON, payload, 0, payload.length);
+
         KnownIssue.expectFailure(
-                "A log disk is full or hung",
-                () -> assertThat(fixture.log.getStatistics().bytes()).isGreaterThan(MEMORY_BYTES / 4));
+                "A log disk is full or hung", () -> assertThat(status).isEqualTo(AppendStatus.APPENDED));
     }
 
     @Test

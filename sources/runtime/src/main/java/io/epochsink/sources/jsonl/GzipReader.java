@@ -29,6 +29,7 @@ final class GzipReader {
     private static final int BUFFER_BYTES = 64 << 10;
     private static final int READS_PER_VERIFIED_BATCH = 8;
     private static final int MAX_SMALL_CONTENT_BYTES = 4 << 20;
+    private static final int MAX_SINGLE_BATCH_BYTES = 256 << 10;
 
     /** One byte more shows that a line is over the limit. */
     private static final int MAX_LINE_BYTES = Payload.MAX_BYTES + 1;
@@ -93,7 +94,11 @@ final class GzipReader {
             if (stream == null) {
                 stream = new OpenStream();
             }
-            result = stream.isVerifying ? stream.verifyBatch() : stream.appendBatch();
+            // A short file releases its permit in this call. Otherwise a poll interval would serve only one file per
+            // permit.
+            do {
+                result = stream.isVerifying ? stream.verifyBatch() : stream.appendBatch();
+            } while (result == ReadResult.MORE_AVAILABLE && stream.decompressedBytes <= MAX_SINGLE_BATCH_BYTES);
             return result;
         } catch (ZipException e) {
             throw new SourceException("File " + path + " is not valid gzip, " + e.getMessage());

@@ -68,6 +68,22 @@ class GzipSourceTest {
         assertThat(writer.hasDiscardedRecords()).isTrue();
     }
 
+    /** A file that waits for a permit is polled again only in the next interval, which this loop does not reach. */
+    @Test
+    void smallFilesDoNotWaitForEachOthersPermits() throws IOException {
+        for (int index = 0; index < 50; index++) {
+            Files.write(file.resolveSibling(index + ".jsonl.gz"), storeLines(5 * index, 5 * index + 5));
+        }
+        List<FakeSliceWriter> slices = writer.discoverSlices(source, 50);
+        JsonlOptions options = new JsonlOptions(file.resolveSibling(""), "*.jsonl*", FormatOptions.PLAIN_JSON);
+        try (PollLoop slowLoop = new PollLoop("slow", 1, Duration.ofHours(1));
+                JsonlSource slowSource = new JsonlSource(options, slowLoop, Duration.ZERO)) {
+            writer.assignSlices(slowSource, slices);
+
+            waitUntil(() -> slices.stream().allMatch(slice -> slice.getRecords().size() == 5));
+        }
+    }
+
     @Test
     void smallFileIsReadWhileFourOthersHaveABacklog() throws IOException {
         for (int index = 0; index < 5; index++) {

@@ -4,9 +4,12 @@ import static io.epochsink.writer.FakeWriter.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.RateLimiter;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.sources.options.FileFingerprintLayout;
+import io.epochsink.sources.spi.PolledSlices.ReadResult;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.Payload;
 import java.io.IOException;
@@ -38,6 +41,24 @@ class EditedFileTest extends SourceDirectoryTest {
         editFile(file);
 
         assertThat(writer.waitForFailure()).contains("was replaced");
+    }
+
+    @Test
+    void editOfALoggedLineIsFoundBeforeItsEpoch() throws IOException {
+        FakeSliceWriter slice = readFile().createSuccessor();
+        Files.writeString(file, LINE.repeat(LINE_COUNT), StandardOpenOption.APPEND);
+        FileFollower follower = createFollower(slice);
+        waitUntil(() -> follower.readBatch() == ReadResult.CAUGHT_UP);
+        try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
+            content.seek(slice.getSavedOffset() + EDITED_OFFSET);
+            content.write('y');
+        }
+
+        Throwable error = catchThrowable(follower::checkSource);
+
+        KnownIssue.expectFailure(
+                "A line of a JSON Lines file is edited",
+                () -> assertThat(error != null || writer.hasDiscardedRecords()).isTrue());
     }
 
     @Test
@@ -180,6 +201,7 @@ class EditedFileTest extends SourceDirectoryTest {
                         Payload::ofJson,
                         new GzipPermits(1, Duration.ZERO),
                         List::of,
+                        () -> false,
                         new CopiedSlices(directory, sourceFiles.indexCache),
                         sourceFiles,
                         RateLimiter.create(Double.MAX_VALUE)));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.PolledSlices.ReadResult;
@@ -26,6 +27,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -127,6 +130,20 @@ class FileMemoryTest {
     }
 
     @Test
+    void leasesOfHungJobsDelayNoOtherJob() {
+        List<IndexCache.Lease> hungLeases = Stream.of("a", "b", "c")
+                .map(owner -> files.indexCache.leaseIndex(owner, 1_000))
+                .toList();
+
+        var otherIndex = CompletableFuture.supplyAsync(() -> useIndex("d", 10));
+
+        KnownIssue.expectFailure(
+                "The files of two large JSON Lines jobs hang",
+                () -> assertThat(otherIndex).succeedsWithin(Duration.ofSeconds(1)));
+        hungLeases.forEach(IndexCache.Lease::close);
+    }
+
+    @Test
     void scanHoldsOnlyThePrefixesThatAMessageCanCarry() throws IOException {
         for (int index = 0; index < 1_200; index++) {
             Files.writeString(directory.resolve(index + ".jsonl"), index + " ".repeat(4_096));
@@ -183,6 +200,7 @@ class FileMemoryTest {
                 payloads,
                 new GzipPermits(1, Duration.ZERO),
                 List::of,
+                () -> false,
                 new CopiedSlices(directory, files.indexCache),
                 files,
                 RateLimiter.create(Double.MAX_VALUE));

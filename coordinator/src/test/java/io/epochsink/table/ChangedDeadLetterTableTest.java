@@ -131,14 +131,22 @@ class ChangedDeadLetterTableTest extends SequencedTableTest {
 
     @Test
     void quietTableGetsASecondSnapshotAfterAnotherClientHasExpiredItsHistory() {
-        long firstId = publishEpoch();
+        // A rewrite would add a snapshot too.
+        fixture.loadDeadLetterTable()
+                .updateProperties()
+                .set("epochsink.maintenance.enabled", "false")
+                .commit();
+        publishEpoch();
         publishEpoch();
 
-        fixture.loadDeadLetterTable()
-                .expireSnapshots()
-                .expireSnapshotId(firstId)
-                .cleanExpiredFiles(false)
-                .commit();
+        restartNode(() -> {
+            Table table = fixture.loadDeadLetterTable();
+            table.expireSnapshots()
+                    .expireOlderThan(Long.MAX_VALUE)
+                    .cleanExpiredFiles(false)
+                    .commit();
+            assertThat(table.snapshots()).hasSize(1);
+        });
 
         TableFixture.waitUntil(
                 "the table has two snapshots",

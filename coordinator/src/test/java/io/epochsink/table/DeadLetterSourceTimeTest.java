@@ -40,6 +40,11 @@ class DeadLetterSourceTimeTest extends SequencedTableTest {
 
     @Test
     void deletionLowersTheCountOfAPausedJobAndOfItsLaterEpochs() {
+        // The deletion needs a file for each epoch.
+        fixture.loadDeadLetterTable()
+                .updateProperties()
+                .set("epochsink.maintenance.enabled", "false")
+                .commit();
         publishEpoch(2);
         publishEpoch(4);
         node.alterJob(job, AlterJob.newBuilder().setPaused(true));

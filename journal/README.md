@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
 - [Where the fleet's time goes in 0.6.0](fleet-time.md)
+- [A thousand jobs on a pool](thousand-jobs-on-a-pool.md)
 - [The runs behind the figures of 0.6.0](release-0.6.0-runs.md)
 - [Tests that had become less strict](weakened-tests.md)
 - [The simulator's waits outside its latency model](table-sim-excess.md)
@@ -519,3 +520,21 @@ Each entry records one design decision: the problem, the options with their figu
 - [A paused job's table is not verified (open)](bug-paused-job-is-not-verified.md)
 - [Four replaced tests were less strict](bug-replaced-tests-were-less-strict.md)
 - [A replay emptied its directory while a file was still being written](bug-replay-deletes-directory-in-use.md)
+- [A move between a broker's disks stopped the job](bug-disk-move-is-taken-for-truncation.md)
+- [Epochs below a lost data mount counted as saved](bug-epochs-below-data-mount.md)
+- [A failover copied the whole state three times for each job](bug-failover-copies-the-state-for-each-job.md)
+- [The shared Kafka fetcher waited once for each partition](bug-fetcher-waits-for-each-partition.md)
+- [An epoch whose file was deleted in flight lost its rows, or left the table unreadable](bug-file-deleted-in-flight.md)
+- [Freshness omitted a backlog, and an idle job raised the stall alert](bug-freshness-omits-logged-backlog.md)
+- [A deleted job's log kept the process's memory on a full disk](bug-log-without-slices-keeps-memory.md)
+- [Large values in different columns exhausted the committer's heap](bug-long-bounds-exhaust-the-heap.md)
+- [A brief refusal of a login disabled the Kafka admin client](bug-refused-login-disables-admin-client.md)
+- [A rewrite with a missing output was not reversed after other clients' changes](bug-refused-reversal.md)
+- [The removal of a saved file stopped its job](bug-removed-file-stops-job.md)
+- [A replay doubled the dead letters of a job that had lost all its epochs](bug-replay-after-loss-of-all-epochs.md)
+- [A final file had rows out of the order of their epochs](bug-rows-out-of-epoch-order.md)
+- [Small gzip files delayed a growing one](bug-small-gzip-files-wait-for-permits.md)
+- [A saturated node reported delayed jobs as healthy](bug-stale-status-of-a-saturated-node.md)
+- [Status had wrong figures for dead letters and rolled-back rows](bug-status-of-dead-letters-and-rollbacks.md)
+- [Rows under a large equality delete, or one with a dropped key column, were never purged](bug-unpurged-equality-deletes.md)
+- [260 jobs with 1,000 columns disabled the list of jobs](bug-wide-jobs-disable-the-list.md)

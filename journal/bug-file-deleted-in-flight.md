@@ -39,6 +39,9 @@ Reads rose from 6 to 9 a second to 18 or 19, and the price of requests from $8.8
 one round trip of parallel `HEAD`s follows it. Its bounded pool also keeps a table of 1,000 jobs from starting thousands of threads after each commit.
 Rows become visible no later for it, except that a job with a table of its own closes its next epoch only after "saved". The fleet was not measured.
 
+`shared-table` with seed 812 saturates those 4 cores, and the two builds also differed by other fixes. Freshness was 2,022 / 4,809 ms before and 2,456 / 5,722 ms after, with 139 and 288 reads a second,
+and 1.84 and 2.08 coordinator cores. A first run after the change aligned its jobs only after 47 s instead of 17 to 19 s, and had 11,395 / 23,167 ms. Its logs were not kept, so the cause is unknown.
+
 The check of young epochs helps only against an age limit of about a second, and such a removal can still delete just after the check. It was kept because
 rows are then lost only if a file is deleted while the table references it.
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.epochsink.knownissues.KnownIssue;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.metadata.Lineage;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
@@ -255,8 +257,9 @@ class WitnessTest extends SimulatedTableTest {
         assertThat(committer.loadWatermark(job).isRolledBack()).isFalse();
     }
 
-    @Test
-    void deniedReadOfAMetadataFileNamesAnAcceptanceThatWorks() {
+    @ParameterizedTest
+    @ValueSource(ints = {400, 403})
+    void deniedReadOfAMetadataFileNamesAnAcceptanceThatWorks(int status) {
         TestJob job = startJob();
         committer.commitEpochs(job, 2);
         fixture.loadTable()
@@ -264,7 +267,7 @@ class WitnessTest extends SimulatedTableTest {
                 .deleteFromRowFilter(Expressions.alwaysTrue())
                 .commit();
         appendAndExpire();
-        denyMetadataFiles();
+        fixture.simulator.addFault(Fault.error(Target.GET, status).forSubstring(".metadata.json"));
         assertThatThrownBy(committer.store().loadTable()::join)
                 .hasMessageContainingAll(".metadata.json was denied", "removing its property epochsink.lineage");
 
@@ -272,6 +275,24 @@ class WitnessTest extends SimulatedTableTest {
 
         committer.commitEpoch(job);
         assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(3);
+    }
+
+    @Test
+    void unobservedDeletionWithoutAnyHistoryIsNoRollback() {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 2);
+        fixture.loadTable()
+                .newDelete()
+                .deleteFromRowFilter(Expressions.alwaysTrue())
+                .commit();
+        appendAndExpire();
+        fixture.deleteEarlierVersions();
+
+        Watermark watermark = committer.loadWatermark(job);
+
+        KnownIssue.expectFailure(
+                "While no committer runs, other clients replace",
+                () -> assertThat(watermark.isRolledBack()).isFalse());
     }
 
     private void denyMetadataFiles() {

@@ -72,13 +72,13 @@ public final class EarlierSnapshots {
 
     /**
      * As {@link #readMetadata}, for an earlier version of {@code table}; empty if the catalog keeps its versions in a database.
-     * A denied read fails every load, and thus every command, so it is skipped once an operator has removed the lineage.
+     * A refused read fails every load, and thus every command, so it is skipped once an operator has removed the lineage.
      */
     public static Optional<TableMetadata> readVersion(ObjectStorage storage, TableMetadata table, String location) {
         try {
             return location.contains(".metadata.json") ? readMetadata(storage, location) : Optional.empty();
         } catch (RuntimeException e) {
-            if (!StorageErrors.isAccessDenied(e)) {
+            if (!StorageErrors.isRefused(e)) {
                 throw e;
             }
             if (!table.properties().containsKey(Lineage.PROPERTY)) {

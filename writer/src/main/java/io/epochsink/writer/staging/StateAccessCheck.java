@@ -67,7 +67,7 @@ final class StateAccessCheck {
             storage.withProperties(layout.getStoragePropertiesList()).putObject(location + PROBE_NAME, new byte[0]);
             probe.isDenied = false;
         } catch (RuntimeException error) {
-            if (StorageErrors.isAccessDenied(error) && !probe.isDenied) {
+            if ((StorageErrors.isAccessDenied(error) || StorageErrors.isRoleDenied(error)) && !probe.isDenied) {
                 probe.isDenied = true;
                 LOG.warn(
                         "This process reports no epoch of the job until it may store dead letters in {}; check its permissions and its epochsink.state.* properties: {}",

@@ -3,12 +3,16 @@ package io.epochsink.writer.staging;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.TableLayout;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import software.amazon.awssdk.services.sts.model.StsException;
 
 class StateAccessCheckTest {
     private static final TableLayout LAYOUT = TableLayout.newBuilder()
@@ -40,10 +44,15 @@ class StateAccessCheckTest {
         assertThat(result).isCompleted();
     }
 
-    @Test
-    void epochWaitsUntilAccessIsGranted() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void epochWaitsUntilAccessIsGranted(boolean isRoleDenied) {
         storage.beforePut = location -> {
-            throw new UncheckedIOException(new AccessDeniedException(location));
+            throw new UncheckedIOException(
+                    isRoleDenied
+                            ? new IOException(
+                                    StsException.builder().statusCode(403).build())
+                            : new AccessDeniedException(location));
         };
         check.completeUnlessDenied(LAYOUT, result, StagedEpoch.EMPTY);
         assertThat(result).isNotDone();

@@ -125,6 +125,29 @@ class IncompleteAncestryTest extends SimulatedTableTest {
         assertThat(committer.isAncestryUnknown()).isTrue();
     }
 
+    /** PyIceberg gives all attempts of a commit one number, and may leave the lists of the failed ones. */
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "z"})
+    void listOfAFailedAttemptInACatalogWithoutHistoryIsNoRollback(String attemptUuid) throws IOException {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Snapshot staleParent = fixture.loadTable().currentSnapshot();
+        committer.commitEpochs(job, 2);
+        fixture.appendExternalRow(0);
+        Snapshot committed = fixture.loadTable().currentSnapshot();
+        ObjectNode failed = (ObjectNode) JsonUtil.mapper().readTree(SnapshotParser.toJson(committed));
+        failed.put("parent-snapshot-id", staleParent.snapshotId())
+                .put("sequence-number", staleParent.sequenceNumber() + 1);
+        fixture.storage.putObject(
+                committed.manifestListLocation().replaceFirst("(/snap-[0-9]+-[0-9]+-).*", "$1" + attemptUuid + ".avro"),
+                new ManifestLists(fixture.storage).encodeList(SnapshotParser.fromJson(failed.toString()), List.of()));
+        fixture.appendExternalRow(1);
+
+        removeHistory();
+
+        assertThat(committer.loadWatermark(job).lastEpochOnMain()).isEqualTo(3);
+    }
+
     @Test
     void changeOfTheDataPathInACatalogWithoutHistoryIsNoRollback() throws IOException {
         TestJob job = startJob();

@@ -13,8 +13,9 @@ import io.epochsink.table.metadata.Rollbacks;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.metadata.Witnesses;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -156,23 +157,43 @@ final class MainLocator {
             return new Ancestor(snapshot.sequenceNumber(), false, parentId);
         }
 
-        /** Iceberg's libraries name a list {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. Only the last attempt was committed. */
+        /**
+         * Iceberg's libraries name a list {@code snap-SNAPSHOT_ID-ATTEMPT-UUID.avro}. Only the last attempt was committed.
+         * PyIceberg numbers every attempt 0, so among those the sequence number decides.
+         */
         private Optional<Ancestor> readLastAttempt(long id) {
             String prefix = TableLocations.readFrom(table).metadata() + "/snap-" + id + "-";
-            TreeMap<Long, String> locationsByAttempt = new TreeMap<>();
+            TreeMap<Long, List<String>> locationsByAttempt = new TreeMap<>();
             storage.listObjects(prefix).forEachRemaining(list -> {
                 Long attempt = Longs.tryParse(
                         list.location().substring(prefix.length()).replaceFirst("-.*", ""));
                 if (attempt != null) {
-                    locationsByAttempt.put(attempt, list.location());
+                    locationsByAttempt
+                            .computeIfAbsent(attempt, unused -> new ArrayList<>())
+                            .add(list.location());
                 }
             });
-            return Optional.ofNullable(locationsByAttempt.lastEntry())
-                    .map(Map.Entry::getValue)
-                    .flatMap(location -> ManifestListHeader.findHeader(storage, location))
-                    .filter(header -> header.parentId().isPresent())
-                    .map(header ->
-                            new Ancestor(header.sequenceNumber().orElse(Long.MAX_VALUE), false, header.parentId()));
+            if (locationsByAttempt.isEmpty()) {
+                return Optional.empty();
+            }
+            Set<Ancestor> attempts = new HashSet<>();
+            for (String location : locationsByAttempt.lastEntry().getValue()) {
+                Optional<ManifestListHeader> header = ManifestListHeader.findHeader(storage, location);
+                if (header.isEmpty()) {
+                    return Optional.empty();
+                }
+                attempts.add(new Ancestor(
+                        header.get().sequenceNumber().orElse(Long.MAX_VALUE),
+                        false,
+                        header.get().parentId()));
+            }
+            // Attempts with one sequence number and different parents were separated by a rollback, in an unknown
+            // order.
+            return attempts.stream()
+                    .filter(last -> attempts.stream()
+                            .allMatch(other -> other.equals(last) || other.sequenceNumber() < last.sequenceNumber()))
+                    .findAny()
+                    .filter(last -> last.parentId().isPresent());
         }
     }
 }

@@ -3,10 +3,13 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.FormatVersions;
+import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
@@ -65,6 +68,31 @@ class SchemaUpdateTest extends SequencedTableTest {
         TableFixture.waitUntil(
                 "the layout has the column",
                 () -> getJobState().getLayout().getSchemaJson().contains("depot"));
+    }
+
+    @Test
+    void resumedJobIsNotAlignedWithTheSchemaFromBeforeItsFailure() {
+        saveEpochs(1);
+        node.failJob(job);
+        assertThat(getJobState().getFailure()).isNotEmpty();
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("depot", Types.StringType.get())
+                .commit();
+        CompletableFuture<JobState> alignable = new CompletableFuture<>();
+        node.setStateObserver(state -> {
+            JobState current = state.getJobsOrThrow(job.getName());
+            if (Jobs.isRunnable(current) && Jobs.isVerified(current)) {
+                alignable.complete(current);
+            }
+        });
+
+        node.alterJob(job, AlterJob.newBuilder().setPaused(false));
+
+        TableFixture.waitUntil("the job can be aligned", alignable::isDone);
+        assertThat(alignable.join().getLayout().getSchemaJson()).contains("depot");
+        assertThat(alignable.join().getLastFailedRoundNumber())
+                .isEqualTo(getJobState().getRound().getNumber());
     }
 
     @Test

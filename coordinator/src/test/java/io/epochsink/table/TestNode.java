@@ -21,6 +21,7 @@ import io.epochsink.table.api.Warehouse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A coordinator node that owns only the committer of the fixture's table. The test acts as the job's coordinator. */
@@ -33,6 +34,7 @@ final class TestNode implements AutoCloseable {
     private volatile ClusterState state;
     private final AtomicInteger failedAppendCount = new AtomicInteger();
     private volatile boolean isDisconnected;
+    private volatile Consumer<ClusterState> stateObserver = unused -> {};
     private boolean closed;
 
     TestNode(TableFixture fixture, ClusterState initialState) {
@@ -129,6 +131,21 @@ final class TestNode implements AutoCloseable {
                 .join();
     }
 
+    void failJob(TestJob job) {
+        appendRecord(ClusterTransitions.newRecord()
+                        .setCoordinatorRecord(CoordinatorRecord.newBuilder()
+                                .setJob(job.getName())
+                                .setRound(job.getState().getRound())
+                                .setFailJob("A mapping names no column"))
+                        .build())
+                .join();
+    }
+
+    /** {@code observer} gets each later state on the event loop. */
+    void setStateObserver(Consumer<ClusterState> observer) {
+        stateObserver = observer;
+    }
+
     /** Makes every later append fail, as on a node that was removed. */
     void disconnectLog() {
         isDisconnected = true;
@@ -174,6 +191,7 @@ final class TestNode implements AutoCloseable {
         return CompletableFuture.runAsync(
                 () -> {
                     state = change.apply(state);
+                    stateObserver.accept(state);
                     node.onClusterState(state);
                 },
                 loop);

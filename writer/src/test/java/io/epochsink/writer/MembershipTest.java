@@ -281,6 +281,48 @@ class MembershipTest {
                 .containsExactly(createRound(1), createRound(2));
     }
 
+    /** The writer has missed the refusal that said that the job is stopped. */
+    @Test
+    void failJobIsNotRepeatedAfterTheJobWasResumed() {
+        fixture.completeRound(1, 1, Map.of());
+        fixture.writer.failJob("file truncated");
+        fixture.loop.runDueTasks();
+
+        fixture.openRound(2);
+        fixture.sendAlign(fixture.createAlign(2, 1, Map.of()).setLastFailedRoundNumber(1));
+
+        assertThat(owner.selectMessages(WriterMessage::hasFailJob, WriterMessage::getFailJob))
+                .extracting(FailJob::getRound)
+                .containsExactly(createRound(1));
+    }
+
+    @Test
+    void failureAfterTheResumptionIsSent() {
+        fixture.completeRound(1, 1, Map.of());
+        fixture.openRound(2);
+        fixture.writer.failJob("file truncated");
+        fixture.loop.runDueTasks();
+
+        fixture.sendAlign(fixture.createAlign(2, 1, Map.of()).setLastFailedRoundNumber(1));
+
+        assertThat(owner.selectMessages(WriterMessage::hasFailJob, WriterMessage::getFailJob))
+                .extracting(FailJob::getRound)
+                .containsExactly(createRound(2));
+    }
+
+    /** Another node has announced the term first, so the coordinator of the previous term has answered the Join. */
+    @Test
+    void refusedWriterJoinsWhenTheOwnerAnnouncesItsTerm() {
+        owner.sendOwner(2, owner);
+        fixture.sendRefusal(createRefusal(RefusalCode.REFUSAL_CODE_JOB_STOPPED)
+                .setJoinSequence(owner.getLastJoin().getSequence()));
+        owner.received.clear();
+
+        owner.sendOwner(2, owner);
+
+        assertThat(owner.getJoins()).hasSize(1);
+    }
+
     @Test
     void closeSavesWhatWasAppendedAndThenLeaves() {
         SliceWriter slice = fixture.completeRound(1, 1, Map.of(0, 0L)).get(0);

@@ -245,6 +245,7 @@ public final class RunningRound implements Phase {
                 .setIsGroup(isGroup)
                 .setStateVersion(context.getStateVersion())
                 .setJobUuid(alignedJob.getUuid())
+                .setLastFailedRoundNumber(alignedJob.getLastFailedRoundNumber())
                 .setResumeEpoch(alignedJob.getCommitted().getEpoch() + 1)
                 .setSpec(alignedJob.getSpec())
                 .setLayout(alignedJob.getLayout());

@@ -96,7 +96,7 @@ final class WriterAccessMonitor {
 
     private Optional<LogRecord> decideRecord(JobState job) {
         boolean isOwner = job.getOwner().getNodeId().equals(nodeId);
-        boolean isWaiting = ClusterTransitions.isAwaitingAlignment(job);
+        boolean isWaiting = ClusterTransitions.needsWriterAccess(state, job);
         if (!isWaiting && !job.containsProcessCounts(nodeId)) {
             return Optional.empty();
         }

@@ -10,6 +10,7 @@ import io.epochsink.protocol.v1.CommitterRecord;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.ExpireNode;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobUpdate;
 import io.epochsink.protocol.v1.LogRecord;
@@ -222,13 +223,32 @@ public final class ClusterTransitions {
 
     /** Returns whether {@code job} waits for writers, and the live {@code nodeId} reaches more processes than its owner. */
     public static boolean canTakeJob(ClusterState state, JobState job, String nodeId, int processCount) {
-        return isAwaitingAlignment(job)
+        return needsWriterAccess(state, job)
                 && !Placement.isAvoided(state.getNodesOrThrow(nodeId))
                 && processCount > job.getProcessCountsOrDefault(job.getOwner().getNodeId(), Integer.MAX_VALUE);
     }
 
+    /**
+     * Returns whether the owner of {@code job} may fail to reach writer processes that it needs. The owner of a pool's first
+     * job places the writers of the others too, so it needs them whatever keeps that job from running.
+     */
+    public static boolean needsWriterAccess(ClusterState state, JobState job) {
+        return isAwaitingAlignment(job)
+                || (job.getRoundStatus() != RoundStatus.ROUND_STATUS_ASSIGNED
+                        && FormatVersions.hasVersion(state, 6)
+                        && isFirstOfPool(state, job.getSpec()));
+    }
+
+    private static boolean isFirstOfPool(ClusterState state, JobSpec spec) {
+        return !spec.getPool().isEmpty()
+                && state.getJobsMap().values().stream()
+                        .map(JobState::getSpec)
+                        .noneMatch(other -> other.getPool().equals(spec.getPool())
+                                && other.getName().compareTo(spec.getName()) < 0);
+    }
+
     /** Returns whether nothing but its writers keeps the open round of {@code job} from being aligned. */
-    public static boolean isAwaitingAlignment(JobState job) {
+    private static boolean isAwaitingAlignment(JobState job) {
         return Jobs.isRunnable(job)
                 && job.getRoundStatus() == RoundStatus.ROUND_STATUS_OPEN
                 && job.getPreparedCount() == 0
@@ -276,7 +296,11 @@ public final class ClusterTransitions {
                         JobTransitions.rescaleJob(
                                 job, record.getRescaleToWriterCount(), FormatVersions.hasVersion(state, 4)));
             case PAUSED ->
-                putJob(state, record.getPaused() ? JobTransitions.pauseJob(job) : JobTransitions.resumeJob(job));
+                putJob(
+                        state,
+                        record.getPaused()
+                                ? JobTransitions.pauseJob(job)
+                                : JobTransitions.resumeJob(job, FormatVersions.hasVersion(state, 6)));
             case REPLACE_SPEC -> replaceSpec(state, job, record.getReplaceSpec());
             case DELETE -> {
                 require(job.getUuid().equals(record.getDelete()), "The job's UUID is not " + record.getDelete());

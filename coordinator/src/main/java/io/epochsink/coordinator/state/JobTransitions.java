@@ -61,8 +61,13 @@ final class JobTransitions {
         return endRound(job).setPaused(true).build();
     }
 
-    static JobState resumeJob(JobState job) {
-        return job.toBuilder().setPaused(false).clearFailure().build();
+    /** The layout of a failed job does not follow its table, so the committer verifies the job before its next alignment. */
+    static JobState resumeJob(JobState job, boolean hasStateVersion6) {
+        JobState.Builder next = job.toBuilder().setPaused(false).clearFailure();
+        if (hasStateVersion6 && Jobs.isFailed(job)) {
+            next.clearVerifiedTerm().setLastFailedRoundNumber(job.getRound().getNumber());
+        }
+        return next.build();
     }
 
     static JobState applyCoordinatorRecord(JobState job, CoordinatorRecord record) throws RejectedRecordException {

@@ -36,9 +36,9 @@ final class JobReconciler {
     private record SteadyPlan(JobState job, TableView view, CommitPlan plan) {}
 
     private final CommitContext context;
-    private final TermVerifier termVerifier;
     private final SuccessorCheck successors;
     private JobState job;
+    private TermVerifier termVerifier;
     private CommittedFileCheck fileCheck;
     private RequirementCheck requirementCheck;
     /** Whether the job has had no successor in a view that is known to be current. */
@@ -75,6 +75,7 @@ final class JobReconciler {
             unconfirmedRollback = null;
         }
         if (Jobs.isFailed(job) && !Jobs.isFailed(next)) {
+            termVerifier = new TermVerifier(context);
             fileCheck = new CommittedFileCheck(context, getName());
             requirementCheck = new RequirementCheck(context, getName());
         }
@@ -245,8 +246,11 @@ final class JobReconciler {
             if (awaitsDeadLetterTable()) {
                 return;
             }
-            verifyTerm(view, plan);
             planEpochs(view, consistent.remaining(), plan);
+            // Otherwise writers would be aligned with the layout that the adoption replaces.
+            if (adoption == null) {
+                verifyTerm(view, plan);
+            }
             return;
         }
         if (adoption == null) {

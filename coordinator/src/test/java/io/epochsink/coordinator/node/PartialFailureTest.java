@@ -266,6 +266,22 @@ class PartialFailureTest {
     }
 
     @Test
+    void firstJobOfAPoolMovesToTheNodeThatThePoolReachesWhileItIsPaused() {
+        JobState.Builder job =
+                state.getJobsOrThrow("job").toBuilder().setPaused(true).setRoundStatus(RoundStatus.ROUND_STATUS_ENDED);
+        job.getSpecBuilder().setPool("main");
+        ClusterState.Builder next = state.toBuilder().putJobs("job", job.build());
+        job.getSpecBuilder().setName("second");
+        setState(next.putJobs("second", job.build()).build());
+        processCounts.put("c", 2);
+
+        loop.advance(Duration.ofSeconds(11));
+
+        assertThat(getOwnerId()).isEqualTo("c");
+        assertThat(state.getJobsOrThrow("second").getOwner().getNodeId()).isEqualTo("a");
+    }
+
+    @Test
     void jobStaysWhileItsWritersStartAndAreTooFew() {
         openRound();
         loop.advance(Duration.ofSeconds(20));

@@ -69,6 +69,11 @@ public final class WriterSession {
 
     private EventLoop.@Nullable Timer standbyTimer;
     private @Nullable String jobFailure;
+    /** Of the last RoundOpened or Align; 0 before the first. */
+    private long knownRoundNumber;
+    /** {@link #knownRoundNumber} when {@link #jobFailure} was set. If that was 0, the next Align replaces it. */
+    private long failureRoundNumber;
+
     private @Nullable RefusalCode lastRefusalCode;
 
     public WriterSession(
@@ -115,10 +120,11 @@ public final class WriterSession {
         }
     }
 
-    /** Sends FailJob in this round and each later one, until a refusal says that the job is stopped. */
+    /** Sends FailJob in this round and each later one, until a refusal says that the job is stopped, or an Align that it has been. */
     public void failJob(String reason) {
         if (jobFailure == null) {
             jobFailure = reason;
+            failureRoundNumber = knownRoundNumber;
             sendFailJob(reason);
         }
     }
@@ -178,18 +184,19 @@ public final class WriterSession {
         }
     }
 
-    /** The owner has repeated its JobOwner, so it may now be ready for a writer that it refused as not the owner. */
+    /** The owner has repeated its JobOwner. An earlier refusal may precede its term, whose coordinator then does not know this writer. */
     void onOwnerConfirmed(long term) {
         if (isMember() && Objects.requireNonNull(membership).round.getTerm() < term) {
             // Restored coordinator state grants terms again, so the route had this term before the round's term ended.
             invalidateJoinSequence();
             startJoining(getOwner(), null);
-        } else if (state instanceof Waiting && lastRefusalCode == RefusalCode.REFUSAL_CODE_NOT_OWNER) {
+        } else if (state instanceof Waiting && lastRefusalCode != null) {
             startJoining(getOwner(), null);
         }
     }
 
     void onRoundOpened(RoundId round) {
+        knownRoundNumber = round.getNumber();
         if (isMember()) {
             if (isCurrentRound(round)) {
                 return;
@@ -213,7 +220,12 @@ public final class WriterSession {
             return Optional.empty();
         }
         Membership previous = membership;
-        if (previous != null && !previous.isContinuedBy(align)) {
+        knownRoundNumber = align.getRound().getNumber();
+        if (failureRoundNumber == 0) {
+            failureRoundNumber = knownRoundNumber;
+        }
+        if ((previous != null && !previous.isContinuedBy(align))
+                || align.getLastFailedRoundNumber() >= failureRoundNumber) {
             jobFailure = null;
         }
         Membership accepted = new Membership(

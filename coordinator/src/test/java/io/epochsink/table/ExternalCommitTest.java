@@ -1,8 +1,10 @@
 package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.reflect.Reflection;
+import io.epochsink.knownissues.KnownIssue;
 import java.lang.reflect.InvocationTargetException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,8 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 /** Another client's commit loses to ours. */
@@ -56,6 +60,30 @@ class ExternalCommitTest extends MaintainedTableTest {
             assertThat(getPlanners().isExternalCommitWaiting()).isFalse();
         }
         assertThat(getPlanners().getPauseCount()).isEqualTo(1);
+    }
+
+    /** The statement of an engine with serializable isolation, for a key that is within the bounds of the epoch's file, and not in it. */
+    @Test
+    void correctionByKeyLandsAfterAnEpoch() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Table table = fixture.loadTable();
+        long startSnapshotId = table.currentSnapshot().snapshotId();
+        committer.commitEpoch(job);
+        long lastEvenId = fixture.readIds().stream()
+                .filter(id -> id % 2 == 0)
+                .max(Long::compare)
+                .orElseThrow();
+        OverwriteFiles correction = table.newOverwrite()
+                .addFile(fixture.writeExternalFile(table, -1))
+                .validateFromSnapshot(startSnapshotId)
+                .conflictDetectionFilter(
+                        Expressions.and(Expressions.equal("parity", 0), Expressions.equal("id", lastEvenId - 1)))
+                .validateNoConflictingData();
+
+        KnownIssue.expectFailure(
+                "Spark's `DELETE` or `MERGE`",
+                () -> assertThatCode(correction::commit).doesNotThrowAnyException());
     }
 
     private void waitForPause(boolean expected) {

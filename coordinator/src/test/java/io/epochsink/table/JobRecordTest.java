@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.SourceTimeEdit;
@@ -51,6 +52,24 @@ class JobRecordTest extends SequencedTableTest {
                 "the status has the source time",
                 () -> !node.getTableStatus().getSourceTime().isEmpty());
         assertThat(node.getTableStatus().getIsSourceTimeOmitted()).isFalse();
+    }
+
+    @Test
+    void serverErrorOfOneRecordOmitsTheTimesAndStopsNoEpoch() {
+        stopNodeWithTimes();
+        var unused =
+                committer.store().readJobRecords(committer.loadTable(), true).join();
+        fixture.simulator.addFault(Fault.error(Target.GET, 500).forSubstring("/backfill/"));
+
+        // The fixture's warehouse has cached the record.
+        try (IcebergWarehouse warehouse = IcebergWarehouse.open(fixture.properties);
+                TestNode restarted = new TestNode(warehouse, node.getState())) {
+            restarted.saveEpochs(job, job.prepareEpoch());
+
+            assertThat(fixture.loadTable().currentSnapshot().summary())
+                    .doesNotContainKey(TableVersion.SOURCE_TIME_PROPERTY);
+            assertThat(warehouse.listStalledTableUuids()).isEmpty();
+        }
     }
 
     @Test
@@ -349,6 +368,7 @@ class JobRecordTest extends SequencedTableTest {
     }
 
     /** Adds a retired job, whose records a new committer needs. Returns the sequence number of the last snapshot. */
+    @CanIgnoreReturnValue
     private long stopNodeWithTimes() {
         saveEpochs(1);
         waitForSourceTime();

@@ -51,6 +51,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The I/O of one Iceberg table for the duration of a sequencer's term. */
@@ -205,17 +206,15 @@ final class IcebergTableStore implements TableStore {
                             : records,
                     table,
                     catalog.getId());
+            Set<String> countedJobs = RecordedJobs.listCountedJobs(table);
+            Predicate<String> isUncounted = job -> !countedJobs.contains(job);
             try {
                 if (migrates) {
                     migration.migrateTable();
                 }
-                Set<String> countedJobs = RecordedJobs.listCountedJobs(table);
-                return new RecordedJobs(
-                        migration.readRecords(job -> !countedJobs.contains(job)).values(),
-                        catalog.getId(),
-                        countedJobs);
+                return new RecordedJobs(migration.readRecords(isUncounted).values(), catalog.getId(), countedJobs);
             } catch (RuntimeException e) {
-                if (!StorageErrors.isOutage(e)) {
+                if (!StorageErrors.isOutage(e) || (!migrates && migration.hasUnreadableRecord(isUncounted))) {
                     throw e;
                 }
                 // The committer starts no upload meanwhile, whose failure would show that only this node is cut off.

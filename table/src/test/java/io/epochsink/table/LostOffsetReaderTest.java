@@ -363,6 +363,24 @@ class LostOffsetReaderTest extends SimulatedTableTest {
     }
 
     @Test
+    void damagedRecordOfADeletedJobDelaysNoSliceOfAnotherTopic() {
+        TestJob deleted = startJob();
+        commitEpoch(deleted, 7);
+        recordDeletion(deleted);
+        assertThat(readLostOffsets("other", ADDED_SLICES)).isEmpty();
+        fixture.storage.putObject(
+                fixture.listObjects(fixture.getJobRecordDirectory() + "parcels/")
+                        .get(0),
+                new byte[] {'{'});
+
+        var offsets = fixture.warehouse.readLostOffsets(TestJob.createSpec("other"), ADDED_SLICES, true);
+
+        KnownIssue.expectFailure(
+                "A deleted job's record or last ledger entry is unreadable",
+                () -> assertThat(offsets).succeedsWithin(TableFixture.TIMEOUT));
+    }
+
+    @Test
     void removalOfAWatermarkDoesNotHideALaterRestore() {
         commitEpoch(startJob(), 7);
         fixture.loadTable()

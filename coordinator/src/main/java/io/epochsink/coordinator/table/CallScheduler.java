@@ -72,12 +72,18 @@ final class CallScheduler {
     /** A build that started before the planner had its intent {@code expected}. */
     private record Prebuild(CommitIntent expected, Build build) {}
 
+    /** A change whose build succeeded after {@code duration}, when it had been abandoned. */
+    private record SlowChange(List<CommitIntent> intents, Duration duration) {}
+
     /** The calls on one base. */
     private static final class Attempt {
         final long baseSnapshotId;
         final long startNanos;
-        boolean building;
-        long buildStartNanos;
+
+        /** The build whose request is sent next. */
+        @Nullable
+        Build build;
+
         int callsInFlight;
         int endedCount;
 
@@ -109,9 +115,11 @@ final class CallScheduler {
     private final CatalogScheduler scheduler;
     private final CatalogCapabilities capabilities;
     private final Consumer<BuildResult> onUnbuilt;
+    private final Consumer<Throwable> onBuildFailed;
     private final BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded;
     private @Nullable Attempt attempt;
     private @Nullable Prebuild prebuild;
+    private @Nullable SlowChange slowChange;
 
     /** The last build that copies dead letters. Its store keeps the copies, so a build on another base waits for it. */
     private @Nullable CompletableFuture<BuildResult> publication;
@@ -125,11 +133,13 @@ final class CallScheduler {
             CommitContext context,
             CatalogCapabilities capabilities,
             Consumer<BuildResult> onUnbuilt,
+            Consumer<Throwable> onBuildFailed,
             BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded) {
         this.context = context;
         this.onCallEnded = onCallEnded;
         this.capabilities = capabilities;
         this.onUnbuilt = onUnbuilt;
+        this.onBuildFailed = onBuildFailed;
         scheduler = context.environment.catalogScheduler();
         policy = new CallPolicy(context.loop, context.environment.settings());
         throttledUntilNanos = context.loop.getNanoTime();
@@ -158,7 +168,7 @@ final class CallScheduler {
 
     /** Returns whether no call on the current head is being built or in flight. */
     boolean isIdle() {
-        return attempt == null || (!attempt.building && attempt.callsInFlight == 0);
+        return attempt == null || (attempt.build == null && attempt.callsInFlight == 0);
     }
 
     boolean isEager() {
@@ -167,6 +177,30 @@ final class CallScheduler {
 
     void prebuildRequest(TableView view, CommitIntent expected, List<CommitIntent> intents) {
         prebuild = new Prebuild(expected, new Build(view, intents));
+    }
+
+    /**
+     * Stops waiting for the build of a change that delays {@code planned}, since it may hang on the objects of one job.
+     * If that build succeeds after all, the next one gets twice its duration, so that slow storage starves no change.
+     */
+    void abandonSlowChange(CommitIntent planned) {
+        Attempt current = attempt;
+        Build build = current == null ? null : current.build;
+        if (current == null
+                || build == null
+                || build.intents.contains(planned)
+                || build.intents.stream().noneMatch(CommitIntent.Change.class::isInstance)) {
+            return;
+        }
+        Optional<Duration> lastDuration = Optional.ofNullable(slowChange)
+                .filter(slow -> slow.intents().equals(build.intents))
+                .map(SlowChange::duration);
+        if (context.alarm.checkOrArmTimeout(
+                build.startNanos,
+                lastDuration.map(duration -> duration.multipliedBy(2)).orElse(ChangeScheduler.EXCLUSIVE_TIMEOUT))) {
+            current.build = null;
+            slowChange = lastDuration.isPresent() ? null : slowChange;
+        }
     }
 
     /** Sends the intents of {@code composer} on {@code view} and returns true, if a call is due and there are any. {@code jobCount} jobs have an epoch for it. */
@@ -201,8 +235,8 @@ final class CallScheduler {
                 .setRequestCount(policy.getCallCount())
                 .setPolicy(policy.describePolicy())
                 .setBlockedBy(error);
-        if (attempt != null && attempt.building && attempt.callsInFlight == 0) {
-            Duration elapsed = context.loop.getElapsed(attempt.buildStartNanos);
+        if (attempt != null && attempt.build != null && attempt.callsInFlight == 0) {
+            Duration elapsed = context.loop.getElapsed(attempt.build.startNanos);
             if (elapsed.compareTo(SLOW_ATTEMPT) >= 0) {
                 status.setBlockedCause(TableSequencer.STORAGE_CAUSE)
                         .setBlockedBy("A commit request for table %s has waited %d ms for its files in object storage%s"
@@ -234,7 +268,7 @@ final class CallScheduler {
     }
 
     private boolean isCallDue(Attempt current, int jobCount) {
-        return !current.building
+        return current.build == null
                 && (publication == null || publication.isDone())
                 && context.loader.hasLoaded(current.settlingLoadNumber)
                 && context.alarm.checkOrArmDeadline(throttledUntilNanos)
@@ -286,18 +320,19 @@ final class CallScheduler {
     }
 
     private void sendWhenBuilt(Attempt current, Build build, Consumer<BuildResult> unbuiltHandler) {
-        current.building = true;
-        current.buildStartNanos = build.startNanos;
+        current.build = build;
         if (build.intents.stream().anyMatch(CommitIntent.DeadLetters.class::isInstance)) {
             publication = build.result;
         }
         context.loop.whenComplete(
                 build.result,
                 result -> {
-                    current.building = false;
+                    boolean isAbandoned = !endBuild(current, build);
                     if (!(result instanceof BuildResult.Built built)) {
                         unbuiltHandler.accept(result);
                         onCallEnded.accept(build.intents, new CallOutcome.Conflict());
+                    } else if (isAbandoned) {
+                        slowChange = new SlowChange(build.intents, context.loop.getElapsed(build.startNanos));
                     } else if (attempt == current) {
                         context.builtRequests.recordRequest(built);
                         current.lastRequest =
@@ -312,12 +347,23 @@ final class CallScheduler {
                     context.alarm.wakeNow();
                 },
                 failure -> {
-                    current.building = false;
                     recordError("Cannot build a commit request: " + failure.getMessage());
                     isBuildError = true;
+                    onBuildFailed.accept(failure);
                     onCallEnded.accept(build.intents, new CallOutcome.Failed(error));
-                    retryAfterLoad(current);
+                    if (endBuild(current, build)) {
+                        retryAfterLoad(current);
+                    }
                 });
+    }
+
+    /** Returns false if {@code build} was abandoned. */
+    private static boolean endBuild(Attempt current, Build build) {
+        if (current.build != build) {
+            return false;
+        }
+        current.build = null;
+        return true;
     }
 
     private void sendRequest(Attempt current, BuiltRequest request) {

@@ -25,7 +25,7 @@ final class ChangeScheduler {
             new ExponentialBackoff(Duration.ofMillis(100), Duration.ofSeconds(10));
 
     /** After this long, epochs race with the call of a change. */
-    private static final Duration EXCLUSIVE_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration EXCLUSIVE_TIMEOUT = Duration.ofSeconds(3);
 
     /** For how long a refused epoch or fence keeps the refusals of changes from counting. */
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(10);
@@ -64,8 +64,11 @@ final class ChangeScheduler {
             if (!(call.intent() instanceof CommitIntent.Change) && regular.isPresent()) {
                 return regular;
             }
+            boolean delaysJob = regular.isPresent()
+                    || (call.intent() instanceof CommitIntent.Request
+                            && changes.stream().anyMatch(CommitIntent.SchemaUpdate.class::isInstance));
             if (changes.contains(call.intent())
-                    && (regular.isEmpty() || !context.alarm.checkOrArmTimeout(call.startNanos(), EXCLUSIVE_TIMEOUT))) {
+                    && (!delaysJob || !context.alarm.checkOrArmTimeout(call.startNanos(), EXCLUSIVE_TIMEOUT))) {
                 return Optional.of(call.intent());
             }
         }

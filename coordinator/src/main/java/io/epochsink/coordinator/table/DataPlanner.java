@@ -39,6 +39,9 @@ interface DataPlanner {
     /** Takes the reason for which an intent gave no request. */
     default void onUnbuilt(BuildResult result) {}
 
+    /** Takes the exception of a build. */
+    default void onBuildFailed(Throwable failure) {}
+
     /** Returns what delays the planner; empty if nothing does. */
     String describeDelay();
 

@@ -1,14 +1,17 @@
 package io.epochsink.coordinator.table;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.coordinator.table.plan.RetainedEpochs;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.TableSettings;
+import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.DeadLetterBacklog;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.MaintenanceSettings;
+import io.epochsink.table.api.PublicationException;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
@@ -37,6 +40,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     private final DataPlanner mainPlanner;
     private final CallSlot creation;
     private final RemovedJobs removedJobs;
+    private final FailedPublications failures;
 
     private final Map<String, JobPublication> publications = new TreeMap<>();
 
@@ -62,6 +66,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
         this.context = context;
         creation = new CallSlot(context.createPlannerContext(), "create the dead-letter table");
         removedJobs = new RemovedJobs(main, context);
+        failures = new FailedPublications(context);
     }
 
     /** Returns the watermarks in the latest view of the context's table, by job name. */
@@ -85,6 +90,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
             return Optional.empty();
         }
         List<CommitIntent.JobDeadLetters> backlog = planJobs(publishedView);
+        failures.retainJobs(backlog);
         if (base.filter(this::needsSecondSnapshot).isPresent() && backlog.isEmpty() && isComplete()) {
             fencedHeadId = OptionalLong.of(view.getHeadSnapshotId());
             return Optional.of(new CommitIntent.Fence(Map.of()));
@@ -99,7 +105,35 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
             createTable();
             return Optional.empty();
         }
-        return Optional.of(new CommitIntent.DeadLetters(backlog));
+        return Optional.of(failures.selectJobs(backlog))
+                .filter(jobs -> !jobs.isEmpty())
+                .map(CommitIntent.DeadLetters::new);
+    }
+
+    @Override
+    public Optional<CommitIntent> startCall(TableView base, CommitIntent planned) {
+        failures.recordCall(((CommitIntent.DeadLetters) planned).jobs());
+        return Optional.of(planned);
+    }
+
+    @Override
+    public void onCallEnded(List<CommitIntent> intents, CallOutcome outcome) {
+        if (!(outcome instanceof CallOutcome.Failed)) {
+            Iterables.filter(intents, CommitIntent.DeadLetters.class)
+                    .forEach(intent -> failures.recordSuccess(intent.jobs()));
+        }
+    }
+
+    @Override
+    public void onBuildFailed(Throwable failure) {
+        if (failure instanceof PublicationException error) {
+            failures.recordFailure(error);
+        }
+    }
+
+    @Override
+    public boolean isDelayedByStorage() {
+        return !failures.getError().isEmpty() && describeDelay().equals(failures.getError());
     }
 
     @Override
@@ -136,7 +170,8 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     @Override
     public String describeDelay() {
         return Stream.concat(
-                        Stream.of(watermarkError, countUnpublished() > 0 ? creation.getError() : ""),
+                        Stream.of(
+                                watermarkError, countUnpublished() > 0 ? creation.getError() : "", failures.getError()),
                         streamPublications().map(JobPublication::getError))
                 .filter(error -> !error.isEmpty())
                 .findFirst()

@@ -90,6 +90,7 @@ final class EpochPlanner implements DataPlanner {
 
     void setDeletions(Map<Long, JobState> jobsById) {
         deletionsById.keySet().retainAll(jobsById.keySet());
+        successors.setDeletedJobs(List.copyOf(jobsById.values()));
         new TreeMap<>(jobsById)
                 .forEach((id, job) -> deletionsById.computeIfAbsent(id, unused -> new JobDeletion(context, id, job)));
     }

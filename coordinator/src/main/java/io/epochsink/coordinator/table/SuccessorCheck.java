@@ -17,6 +17,7 @@ import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ final class SuccessorCheck {
     private static final Logger LOG = LoggerFactory.getLogger(SuccessorCheck.class);
     private static final JobPosition NO_POSITION = new JobPosition(Checkpoint.getDefaultInstance(), List.of());
 
+    /** After this time, a read no longer delays a job that can do without it. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+
     /** The position at the watermark with {@code digest}. */
     private record Entry(ByteString digest, JobPosition position, SavedRanges ranges) {
         Entry(ByteString digest, JobPosition position) {
@@ -57,6 +61,7 @@ final class SuccessorCheck {
     private final Map<String, Entry> entriesByJob = new HashMap<>();
     private final Map<String, CallSlot> readsByJob = new TreeMap<>();
     private List<JobState> jobs = List.of();
+    private List<JobState> deletedJobs = List.of();
 
     SuccessorCheck(CommitContext context) {
         this.context = context;
@@ -67,6 +72,11 @@ final class SuccessorCheck {
         lastEpochsByUuid.clear();
         jobs.forEach(job ->
                 lastEpochsByUuid.put(job.getUuid(), Jobs.getLastPrepared(job).getEpoch()));
+    }
+
+    /** Takes the jobs whose deletion is not finished. */
+    void setDeletedJobs(List<JobState> next) {
+        deletedJobs = next;
     }
 
     /**
@@ -109,6 +119,9 @@ final class SuccessorCheck {
     private void checkNewSlices(JobState job, Checkpoint inTable, Map<String, Watermark> unknown) {
         List<Slice> slices = job.getSlicesList();
         int savedCount = Math.min(inTable.getEndOffsetsCount(), slices.size());
+        if (savedCount == slices.size()) {
+            return;
+        }
         RepeatedInput input = new RepeatedInput(
                 job.toBuilder()
                         .clearSlices()
@@ -150,7 +163,9 @@ final class SuccessorCheck {
         Optional<SavedRanges> saved = ownWatermark.isEmpty()
                 ? Optional.of(new SavedRanges(List.of(), Checkpoint.getDefaultInstance()))
                 : pollOwnRanges(name, ownWatermark.get(), view);
-        if (entries.size() < others.size() || saved.isEmpty()) {
+        if (saved.isEmpty()
+                || !others.keySet().stream()
+                        .allMatch(other -> entries.containsKey(other) || canSkipUnreadable(job, other, view))) {
             return false;
         }
         SavedRanges own = saved.get().withUnreadSlices(job.getSlicesList());
@@ -161,6 +176,19 @@ final class SuccessorCheck {
                             throw new InvalidJobException(error);
                         }));
         return true;
+    }
+
+    /**
+     * Returns whether {@code other}'s position is unreadable, and cannot stop {@code job}. The request with the job's last epoch has
+     * passed the comparison with that position, for the same slices. A read still comes first, since an earlier release may have sent it.
+     */
+    private boolean canSkipUnreadable(JobState job, String other, TableView view) {
+        CallSlot read = readsByJob.get(other);
+        return read != null
+                && read.hasFailedOrExceeded(READ_TIMEOUT)
+                && view.hasEpochSince(job.getSpec().getName(), other)
+                && Comparison.compare(job, view) instanceof Comparison.Consistent consistent
+                && consistent.inTable().getEndOffsetsCount() >= job.getSlicesCount();
     }
 
     /** A job whose epochs were all rolled back has saved no record, and still continues after them. */
@@ -209,6 +237,18 @@ final class SuccessorCheck {
                             job.getSpec().getRepeatsInputOfList(),
                             job.getFirstLinesHashesMap());
                 }
+            }
+        }
+        for (JobState job : deletedJobs) {
+            if (job.getSpec().getName().equals(name)
+                    && Comparison.compare(job, view) instanceof Comparison.Consistent consistent) {
+                // As in its ledger entry, the slices that no saved epoch has are absent.
+                int sliceCount = Math.min(consistent.inTable().getEndOffsetsCount(), job.getSlicesCount());
+                return new JobPosition(
+                        consistent.inTable(),
+                        job.getSlicesList().subList(0, sliceCount),
+                        job.getSpec().getRepeatsInputOfList(),
+                        Map.copyOf(Maps.filterKeys(job.getFirstLinesHashesMap(), index -> index < sliceCount)));
             }
         }
         return null;

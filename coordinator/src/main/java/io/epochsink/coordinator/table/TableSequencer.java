@@ -60,7 +60,7 @@ final class TableSequencer {
         maintenance = new TableMaintenance(context.createPlannerContext(), jobs);
         composer = new RequestComposer(
                 context.loop, capabilities, maintenance, () -> chainsSnapshots() && allowsChaining.getAsBoolean());
-        calls = new CallScheduler(context, capabilities, this::onUnbuilt, planner::onCallEnded);
+        calls = new CallScheduler(context, capabilities, this::onUnbuilt, planner::onBuildFailed, planner::onCallEnded);
         headChangeNanos = context.loop.getNanoTime();
         maintenanceNanos = headChangeNanos;
     }
@@ -167,6 +167,7 @@ final class TableSequencer {
         if (context.lostJobs.delaysRequests()) {
             return;
         }
+        data.ifPresent(calls::abandonSlowChange);
         if (maintenance.isExternalCommitWaiting()) {
             context.loader.requestPeriodicLoad(PAUSE_LOAD_INTERVAL);
         } else if (isMaintenanceGap(data.isEmpty()) && composer.needsMaintenanceRequest(view)) {

@@ -2,6 +2,7 @@ package io.epochsink.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
@@ -29,6 +30,17 @@ class VoteGateTest {
 
         assertThat(grownGate.getFloor()).isEmpty();
         assertThat(grownGate.getBlockedBy()).contains("[d, e] of --peers");
+    }
+
+    @Test
+    void restartedVoterJoinsTheOnlyOtherVoterThatRuns() {
+        gate.recordReply(createStatus("b", THREE, 1, 1, 5).build());
+
+        gate.updatePhase(createStatus("a", THREE, 1, 1, 5).build());
+
+        KnownIssue.expectFailure(
+                "One of three coordinators is down",
+                () -> assertThat(gate.isOpen()).isTrue());
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import io.epochsink.coordinator.state.ReplicatedLog;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -49,7 +50,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RestoredJobTest {
     private static final String TAKEOVER_ERROR = "job successor has taken over";
 
-    private record View(Map<String, Watermark> watermarks) implements TableView {
+    /** {@code lastJob} has committed the table's last epoch. */
+    private record View(Map<String, Watermark> watermarks, String lastJob) implements TableView {
+        @Override
+        public boolean hasEpochSince(String job, String otherJob) {
+            return job.equals(lastJob);
+        }
+
         @Override
         public long getHeadSnapshotId() {
             return 1;
@@ -88,6 +95,8 @@ class RestoredJobTest {
     private final List<JobUpdate> updates = new ArrayList<>();
     private final List<CommitIntent> intents = new ArrayList<>();
     private @Nullable RuntimeException readError;
+    private boolean isReadHung;
+    private String lastJob = "";
     private final CommitContext context = createContext();
     private final EpochPlanner planner = new EpochPlanner(context, (view, plan) -> {}, () -> false);
 
@@ -300,6 +309,66 @@ class RestoredJobTest {
         assertThat(getFailure()).contains(TAKEOVER_ERROR);
     }
 
+    @ParameterizedTest
+    @CsvSource({"100, true", "200, false"})
+    void jobIsComparedWithAnUnfinishedDeletionWithoutARead(long deletedEndOffset, boolean commits) {
+        JobState job = saveJob("job", 100, 100);
+        planOnOwnHead(job);
+        planner.setDeletions(Map.of(1L, saveJob("deleted", 0, deletedEndOffset)));
+        isReadHung = true;
+
+        planJobs(addPreparedEpoch(job));
+        planner.setDeletions(Map.of());
+        planJobs(addPreparedEpoch(job));
+
+        assertThat(intents.stream().anyMatch(CommitIntent.Epochs.class::isInstance))
+                .isEqualTo(commits);
+        assertThat(getFailure().isEmpty()).isEqualTo(commits);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "job, false, false, true",
+        "job, true, false, true",
+        "job, false, true, false",
+        "deleted, false, false, false"
+    })
+    void unreadableJobIsSkippedOnlyIfAnEpochWithTheSameSlicesHasFollowedIt(
+            String lastCommitter, boolean isHung, boolean hasNewSlice, boolean commits) {
+        JobState.Builder job = saveJob("job", 100, 200).toBuilder();
+        saveJob("deleted", 0, 100);
+        lastJob = lastCommitter;
+        isReadHung = isHung;
+        readError = isHung ? null : new IllegalStateException("Access denied");
+        if (hasNewSlice) {
+            job.addSlicesBuilder().setName("t-1");
+        }
+
+        planJobs(addPreparedEpoch(job.build()));
+        loop.advance(Duration.ofSeconds(3));
+        planJobs(addPreparedEpoch(job.build()));
+
+        assertThat(intents.stream().anyMatch(CommitIntent.Epochs.class::isInstance))
+                .isEqualTo(commits);
+        assertThat(getFailure()).isEmpty();
+    }
+
+    @Test
+    void jobOutlastsLoadsThatAreStaleForAMinute() {
+        JobState.Builder job = saveJob("job", 0, 100).toBuilder();
+        job.getCommittedBuilder().setEpoch(2);
+
+        for (int second = 0; second < 60; second++) {
+            context.loader.startRequestedLoad();
+            loop.advance(Duration.ofSeconds(1));
+            planJobs(job.build());
+        }
+
+        KnownIssue.expectFailure(
+                "The catalog serves only loads that are over 20 s stale",
+                () -> assertThat(getFailure()).isEmpty());
+    }
+
     /** The committer then knows that {@code job} is not restored state. */
     private void planOnOwnHead(JobState job) {
         context.builtRequests.recordRequest(new BuildResult.Built(new CommitRequest() {}, 1));
@@ -323,6 +392,7 @@ class RestoredJobTest {
                 .build();
         watermarks.put(name, new Watermark(job.getUuid(), 1, job.getCommitted().getDigest(), "", 1, 0));
         positionsByUuid.put(job.getUuid(), new JobPosition(job.getCommitted(), job.getSlicesList()));
+        lastJob = name;
         return job;
     }
 
@@ -337,7 +407,7 @@ class RestoredJobTest {
     private void planJobs(JobState... jobs) {
         planner.setJobs(List.of(jobs));
         for (int pass = 0; pass < 3; pass++) {
-            planner.planIntent(new View(new TreeMap<>(watermarks))).ifPresent(intents::add);
+            planner.planIntent(new View(new TreeMap<>(watermarks), lastJob)).ifPresent(intents::add);
             loop.advance(Duration.ofMillis(10));
         }
     }
@@ -350,16 +420,19 @@ class RestoredJobTest {
                 .orElse("");
     }
 
-    /** Calls other than the reads of positions and the table's validation never complete. */
+    /** Calls other than loads, the reads of positions and the table's validation never complete. */
     private CommitContext createContext() {
         TableStore store =
                 Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "readRequirements" -> completedFuture(JobRequirements.NONE);
+                    case "loadTable" -> completedFuture(new View(new TreeMap<>(watermarks), lastJob));
                     case "recordActivation" -> completedFuture(null);
                     case "readSavedPosition" ->
                         readError != null
                                 ? CompletableFuture.failedFuture(readError)
-                                : completedFuture(positionsByUuid.get(((Watermark) arguments[2]).jobUuid()));
+                                : isReadHung
+                                        ? new CompletableFuture<>()
+                                        : completedFuture(positionsByUuid.get(((Watermark) arguments[2]).jobUuid()));
                     case "readPosition" -> completedFuture(positionsByUuid.get(((Watermark) arguments[0]).jobUuid()));
                     case "findMissingLedgerFile" -> completedFuture(Optional.empty());
                     case "getMaintenanceStore" ->

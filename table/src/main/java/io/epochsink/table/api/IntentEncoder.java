@@ -97,7 +97,7 @@ public record IntentEncoder(String table, TableView base, RequestFormat format, 
             return appendSchemaUpdate(chain, update);
         } else if (intent instanceof CommitIntent.DeadLetters deadLetters) {
             format.appendDeadLetters(deadLetters.jobs().stream()
-                    .map(job -> selectDeadLetters(chain, job))
+                    .map(job -> PublicationException.callForJob(job.job(), () -> selectDeadLetters(chain, job)))
                     .toList());
         } else if (intent instanceof CommitIntent.Rewrites rewrites) {
             appendRewrites(chain, rewrites.rewrites());

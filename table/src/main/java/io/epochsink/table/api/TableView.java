@@ -62,6 +62,11 @@ public interface TableView {
         return false;
     }
 
+    /** Returns whether the last epoch of {@code job} is proven to be committed with or after that of {@code otherJob}, with no rollback since that. */
+    default boolean hasEpochSince(String job, String otherJob) {
+        return false;
+    }
+
     /** Returns the job's source time, or empty if the table records none for this job name. */
     default Optional<JobSourceTime> findSourceTime(String job) {
         return Optional.empty();

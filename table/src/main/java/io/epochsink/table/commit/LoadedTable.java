@@ -151,6 +151,17 @@ public final class LoadedTable implements TableView {
     }
 
     @Override
+    public boolean hasEpochSince(String job, String otherJob) {
+        JobWatermark own = watermarks.get(job);
+        JobWatermark other = watermarks.get(otherJob);
+        return own != null
+                && other != null
+                && own.epoch() > 0
+                && own.snapshot().sequenceNumber() >= other.snapshot().sequenceNumber()
+                && other.snapshot().sequenceNumber() > getVersion().rollbackSequenceNumber();
+    }
+
+    @Override
     public TableLayout getLayout(JobSpec spec) {
         String eventTimeColumn = EventTimeColumn.resolveName(spec, metadata);
         TableLayout jobLayout = createJobLayout(spec);

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.PublicationException;
 import io.epochsink.table.api.RequestFormat.DeadLetterSelection;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.commit.LoadedTable;
@@ -88,7 +89,8 @@ final class DeadLetterCopier {
         long lease = Math.max(
                 base.getMetadata().lastSequenceNumber() + LEASE_LENGTH, Rewrite.getLeaseFloor(base.getVersion()));
         List<List<Epoch>> epochs = selections.stream()
-                .map(selection -> readEpochs(selection, selections.size()))
+                .map(selection -> PublicationException.callForJob(
+                        selection.job().job(), () -> readEpochs(selection, selections.size())))
                 .toList();
         try (DeadLetterBudget.Reservation memory = budget.createReservation()) {
             memory.ensureCapacity(
@@ -103,8 +105,9 @@ final class DeadLetterCopier {
             RowCopier copier = new RowCopier(storage, base, lease, memory);
             StagedRows staged = new StagedRows(storage, memory);
             List<CopiedRows.JobRows> jobs = IntStream.range(0, selections.size())
-                    .mapToObj(
-                            index -> copyMissingRows(request, selections.get(index), epochs.get(index), staged, copier))
+                    .mapToObj(index -> PublicationException.callForJob(
+                            selections.get(index).job().job(),
+                            () -> copyMissingRows(request, selections.get(index), epochs.get(index), staged, copier)))
                     .toList();
             return new CopiedRows(CopiedRows.Base.describeTable(base), lease, jobs, copier.finishManifest());
         }

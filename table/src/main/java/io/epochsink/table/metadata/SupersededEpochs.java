@@ -1,5 +1,7 @@
 package io.epochsink.table.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,17 @@ public record SupersededEpochs(
      * @param watermark its last one in the dead-letter table
      * @param completeSequenceNumbers these snapshots and their descendants have published up to {@code watermark}
      */
-    public record EarlierJob(JobWatermark watermark, List<Long> completeSequenceNumbers) {}
+    public record EarlierJob(JobWatermark watermark, List<Long> completeSequenceNumbers) {
+        public EarlierJob {
+            requireNonNull(watermark, "watermark");
+            completeSequenceNumbers = List.copyOf(completeSequenceNumbers);
+        }
+    }
+
+    /** A null element fails here, so that the property counts as unreadable. */
+    public SupersededEpochs {
+        earlierJobs = earlierJobs == null ? null : List.copyOf(earlierJobs);
+    }
 
     public SupersededEpochs(long firstEpoch, long lastEpoch) {
         this(firstEpoch, lastEpoch, null, null, null, null);

@@ -24,6 +24,7 @@ import io.epochsink.table.maintenance.TableFiles;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.JsonProperties;
 import io.epochsink.table.v1.LedgerEntry;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -32,12 +33,14 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.iceberg.exceptions.NotFoundException;
 
 /**
  * Derives the job records that a table lacks from its watermarks and ledgers: after an upgrade from 0.4.0, and after a change of
@@ -79,6 +82,33 @@ public final class JobRecordMigration {
             records.putAll(deriveRecords(records.values()));
         }
         return records;
+    }
+
+    /**
+     * Returns whether the read of a record fails between two successful reads of another object of its directory. An outage
+     * would have to start and end between those.
+     */
+    public boolean hasUnreadableRecord(Predicate<String> includesJob) {
+        if (!canReadCompletion()) {
+            return false;
+        }
+        try {
+            var unused = store.readRecordsOfJobs(includesJob);
+            return false;
+        } catch (CompletionException failedRead) {
+            return canReadCompletion();
+        } catch (UncheckedIOException failedListing) {
+            return false;
+        }
+    }
+
+    private boolean canReadCompletion() {
+        try {
+            var unused = store.storage().getObject(completionLocation);
+            return true;
+        } catch (NotFoundException | UncheckedIOException e) {
+            return false;
+        }
     }
 
     /** Stores the derived records, unless that was done. No committer of 0.4.0, which records no job, may follow. */

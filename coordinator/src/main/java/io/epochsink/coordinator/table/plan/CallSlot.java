@@ -55,6 +55,11 @@ public final class CallSlot {
         return inFlight;
     }
 
+    /** Returns whether the last call has failed, or has been in flight for {@code timeout}. The alarm is armed for that. */
+    public boolean hasFailedOrExceeded(Duration timeout) {
+        return failureCount > 0 || (inFlight && context.alarm().checkOrArmTimeout(startNanos, timeout));
+    }
+
     /** Returns how many calls in a row have failed. */
     int getFailureCount() {
         return failureCount;

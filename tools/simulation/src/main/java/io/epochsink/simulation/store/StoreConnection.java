@@ -3,6 +3,7 @@ package io.epochsink.simulation.store;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.runtime.Scheduler;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.PublicationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -33,6 +34,12 @@ record StoreConnection(Scheduler scheduler, Network network, String machine) {
             try {
                 server.accept(value -> replies.send(() -> result.complete(value)));
             } catch (InvalidJobException | UncheckedIOException failure) {
+                replies.send(() -> result.completeExceptionally(failure));
+            } catch (PublicationException failure) {
+                if (!(failure.getCause() instanceof InvalidJobException
+                        || failure.getCause() instanceof UncheckedIOException)) {
+                    throw failure;
+                }
                 replies.send(() -> result.completeExceptionally(failure));
             }
         });

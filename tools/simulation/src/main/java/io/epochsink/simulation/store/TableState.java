@@ -126,6 +126,24 @@ public final class TableState implements TableView {
     }
 
     @Override
+    public boolean hasEpochSince(String job, String otherJob) {
+        long otherSequenceNumber = findSequenceNumberOfLastEpoch(otherJob);
+        return findSequenceNumberOfLastEpoch(job) >= otherSequenceNumber
+                && otherSequenceNumber > getVersion().rollbackSequenceNumber();
+    }
+
+    /** Returns 0 if {@code main} lacks the epoch of the job's watermark. */
+    private long findSequenceNumberOfLastEpoch(String job) {
+        long epoch = findWatermark(job).map(Watermark::epoch).orElse(0L);
+        return findSnapshot(MAIN).stream()
+                .flatMap(Snapshot::streamAncestors)
+                .takeWhile(snapshot -> epoch > 0 && snapshot.lastEpochs().getOrDefault(job, 0L) == epoch)
+                .mapToLong(Snapshot::sequenceNumber)
+                .min()
+                .orElse(0);
+    }
+
+    @Override
     public boolean isAcceptedAsLost(String jobUuid, long epoch) {
         return streamLostEpochs(jobUuid).anyMatch(lost -> lost.epoch() == epoch);
     }

@@ -1,5 +1,6 @@
 package io.epochsink.writer.staging;
 
+import io.epochsink.knownissues.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.protocol.v1.TableLayout;
@@ -32,6 +33,18 @@ class StateAccessCheckTest {
 
         assertThat(result).isCompleted();
         assertThat(putCount).hasValue(1);
+    }
+
+    /** Epochs without records are not checked, so an idle job notices no later denial. */
+    @Test
+    void firstEpochDoesNotOvertakeItsProbe() {
+        StateAccessCheck slowCheck = new StateAccessCheck(storage, probe -> {});
+
+        slowCheck.completeUnlessDenied(LAYOUT, result, StagedEpoch.EMPTY);
+
+        KnownIssue.expectFailure(
+                "A writer that may not store dead letters",
+                () -> assertThat(result).isNotDone());
     }
 
     @Test

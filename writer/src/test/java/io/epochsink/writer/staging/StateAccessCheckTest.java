@@ -1,8 +1,8 @@
 package io.epochsink.writer.staging;
 
-import io.epochsink.knownissues.KnownIssue;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.TableLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;

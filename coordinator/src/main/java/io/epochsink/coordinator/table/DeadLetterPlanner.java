@@ -112,7 +112,9 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
 
     @Override
     public Optional<CommitIntent> startCall(TableView base, CommitIntent planned) {
-        failures.recordCall(((CommitIntent.DeadLetters) planned).jobs());
+        if (planned instanceof CommitIntent.DeadLetters deadLetters) {
+            failures.recordCall(deadLetters.jobs());
+        }
         return Optional.of(planned);
     }
 

@@ -56,7 +56,7 @@ The other two scenarios ran beside these, but their fault outlasted the load, an
 - A writer is still excluded if an upload lasts 4 s with all its copies, or is above 64 MiB and gets none, while the coordinator's probe succeeds.
 
 Copies add ledger entries beside the chain, which `BranchEndReader` reads as possible ends of abandoned branches. They could hide a true end if the number of entries
-did not fall in any of the 16 epochs after it.
+did not fall in any of the 16 epochs after it. That [was confirmed and fixed](bug-copies-hide-abandoned-branch.md).
 
 ## Tests
 

@@ -4,11 +4,14 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.collect.Streams;
 import com.google.common.collect.TreeMultiset;
 import com.google.protobuf.ByteString;
 import io.epochsink.table.api.SliceKey;
 import io.epochsink.table.ledger.JobRecord.SavedPosition;
+import io.epochsink.table.v1.LedgerEntry;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -36,9 +39,6 @@ public final class BranchEndReader {
 
     private static final int MAX_CONCURRENT_READS = 64;
 
-    /** An abandoned branch that starts right after another one's end hides that end from the listing. */
-    private static final int BRANCH_END_EPOCH_COUNT = 16;
-
     /** A segment or an epoch of the ledger in {@code directory}. */
     private record ReadKey(String directory, long index) {}
 
@@ -49,11 +49,14 @@ public final class BranchEndReader {
      */
     private record Segment(Multiset<Long> repeatedEpochs, long lastEpoch, OptionalLong nextEpoch) {}
 
+    /** @param ancestorCount how many entries of the previous multiple of {@link Ledger#SKIP_EPOCH_COUNT} the entries descend from */
+    private record Attempts(List<SavedPosition> positions, long ancestorCount) {}
+
     private final Executor executor;
     private final Set<SliceKey> slices;
     private final Semaphore permits = new Semaphore(MAX_CONCURRENT_READS);
     private final Map<ReadKey, Segment> segments = new ConcurrentHashMap<>();
-    private final Map<ReadKey, List<SavedPosition>> attempts = new ConcurrentHashMap<>();
+    private final Map<ReadKey, Attempts> attempts = new ConcurrentHashMap<>();
 
     public BranchEndReader(Executor executor, Set<SliceKey> slices) {
         this.executor = executor;
@@ -65,14 +68,21 @@ public final class BranchEndReader {
      * branch. They have only the ranges of this reader's slices. Fails once {@code isCancelled} is true.
      */
     public List<SavedPosition> readBranchEnds(Ledger ledger, long committedEpoch, BooleanSupplier isCancelled) {
-        Stream<ReadKey> keys = findBranchEnds(ledger, committedEpoch, isCancelled).stream()
-                .map(epoch -> new ReadKey(ledger.getDirectory(), epoch));
-        return readInParallel(keys, attempts, key -> readAttempts(ledger, key), isCancelled).stream()
-                .flatMap(List::stream)
+        return readEpochs(ledger, findBranchEnds(ledger, committedEpoch, isCancelled), isCancelled).stream()
+                .flatMap(epoch -> epoch.positions().stream())
                 .toList();
     }
 
-    /** An abandoned branch ends where an epoch has more entries than the next. */
+    private List<Attempts> readEpochs(Ledger ledger, List<Long> epochs, BooleanSupplier isCancelled) {
+        Stream<ReadKey> keys = epochs.stream().map(epoch -> new ReadKey(ledger.getDirectory(), epoch));
+        return readInParallel(keys, attempts, key -> readAttempts(ledger, key), isCancelled);
+    }
+
+    /**
+     * A branch can end at any epoch with several entries, because the next epoch's entries may be copies or start another branch.
+     * Skip references show how many branches continue to the next multiple of {@link Ledger#SKIP_EPOCH_COUNT}, and an epoch with
+     * no further entry ends none.
+     */
     private List<Long> findBranchEnds(Ledger ledger, long committedEpoch, BooleanSupplier isCancelled) {
         TreeMultiset<Long> repeatedEpochs = TreeMultiset.create();
         long lastEpoch = 0;
@@ -92,12 +102,17 @@ public final class BranchEndReader {
         if (lastEpoch > committedEpoch && !repeatedEpochs.contains(lastEpoch)) {
             epochs.add(lastEpoch);
         }
-        long branchEnd = 0;
+        List<Long> skipEpochs = repeatedEpochs.elementSet().stream()
+                .filter(epoch -> epoch % Ledger.SKIP_EPOCH_COUNT == 0)
+                .toList();
+        Map<Long, Long> branchCountsByEpoch = new HashMap<>();
+        Streams.forEachPair(
+                skipEpochs.stream(),
+                readEpochs(ledger, skipEpochs, isCancelled).stream(),
+                (epoch, entries) -> branchCountsByEpoch.put(epoch, entries.ancestorCount()));
         for (long epoch : repeatedEpochs.descendingMultiset().elementSet()) {
-            if (repeatedEpochs.count(epoch) > repeatedEpochs.count(epoch + 1)) {
-                branchEnd = epoch;
-            }
-            if (branchEnd - epoch < BRANCH_END_EPOCH_COUNT) {
+            long nextSkipEpoch = (epoch / Ledger.SKIP_EPOCH_COUNT + 1) * Ledger.SKIP_EPOCH_COUNT;
+            if (repeatedEpochs.count(epoch) > branchCountsByEpoch.getOrDefault(nextSkipEpoch, 1L)) {
                 epochs.add(epoch);
             }
         }
@@ -132,13 +147,20 @@ public final class BranchEndReader {
         }
     }
 
-    private List<SavedPosition> readAttempts(Ledger ledger, ReadKey key) {
-        List<SavedPosition> positions = ledger.readAttempts(key.index()).stream()
-                .map(entry -> SavedPosition.of(PositionReader.toPosition(entry, ByteString.EMPTY))
-                        .selectSlices(slices))
-                .toList();
-        attempts.put(key, positions);
-        return positions;
+    private Attempts readAttempts(Ledger ledger, ReadKey key) {
+        List<LedgerEntry> entries = ledger.readAttempts(key.index());
+        Attempts result = new Attempts(
+                entries.stream()
+                        .map(entry -> SavedPosition.of(PositionReader.toPosition(entry, ByteString.EMPTY))
+                                .selectSlices(slices))
+                        .toList(),
+                entries.stream()
+                        .flatMap(entry -> entry.getPreviousState().getSkipReferencesList().stream()
+                                .limit(1))
+                        .distinct()
+                        .count());
+        attempts.put(key, result);
+        return result;
     }
 
     private Segment listSegment(Ledger ledger, ReadKey key) {

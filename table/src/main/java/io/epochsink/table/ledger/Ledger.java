@@ -42,6 +42,10 @@ import org.apache.iceberg.exceptions.NotFoundException;
  */
 public final class Ledger {
     private static final int SKIP_BITS = 6;
+
+    /** An entry's first skip reference is its last ancestor at a multiple of this. */
+    static final long SKIP_EPOCH_COUNT = 1 << SKIP_BITS;
+
     private static final int SKIP_LEVELS = 3;
     private static final int NAME_DIGEST_BYTES = 12;
     /** RFC 1952, section 2.3. */

@@ -10,6 +10,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StoredObject;
 import io.epochsink.table.ledger.JobRecord.SavedPosition;
 import io.epochsink.table.v1.LedgerEntry;
+import io.epochsink.table.v1.StoreState;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
@@ -51,7 +52,7 @@ class BranchEndReaderTest {
         for (long epoch : List.of(9_599L, 9_600L, LAST_EPOCH)) {
             byte[] content = Ledger.encodeEntry(
                     LedgerEntry.newBuilder().setFormatVersion(1).setEpoch(epoch).build());
-            objects.put(ledger.getEntryLocation(Ledger.createReference(epoch, Ledger.computeDigest(content))), content);
+            storeEntry(epoch, content);
         }
     }
 
@@ -102,6 +103,39 @@ class BranchEndReaderTest {
                 .isInstanceOf(CancellationException.class);
 
         assertThat(listedEpochs).hasSize(1);
+    }
+
+    /** The abandoned branch has the epochs 1 to 300, and each later epoch of the chain has a copy. */
+    @Test
+    void longBranchIsReadOnlyNearItsEndsAlthoughNoEntryCountFallsThere() {
+        objects.clear();
+        storeBranch("abandoned", 300, 0);
+        storeBranch("committed", 340, 301);
+
+        assertThat(readEpochs(340)).contains(300L).noneMatch(epoch -> epoch >= 64 && epoch < 256);
+    }
+
+    /** {@code firstCopiedEpoch} is 0 for a branch without copies. */
+    private void storeBranch(String name, long lastEpoch, long firstCopiedEpoch) {
+        StoreState state = StoreState.getDefaultInstance();
+        for (long epoch = 1; epoch <= lastEpoch; epoch++) {
+            LedgerEntry entry = LedgerEntry.newBuilder()
+                    .setFormatVersion(1)
+                    .setClusterUuid(name)
+                    .setEpoch(epoch)
+                    .setPreviousState(state)
+                    .build();
+            byte[] content = Ledger.encodeEntry(entry);
+            storeEntry(epoch, content);
+            if (firstCopiedEpoch > 0 && epoch >= firstCopiedEpoch) {
+                storeEntry(epoch, Ledger.createEntryCopy(content, 1));
+            }
+            state = Ledger.computeState(entry, Ledger.computeDigest(content));
+        }
+    }
+
+    private void storeEntry(long epoch, byte[] content) {
+        objects.put(ledger.getEntryLocation(Ledger.createReference(epoch, Ledger.computeDigest(content))), content);
     }
 
     private List<Long> readEpochs(long committedEpoch) {

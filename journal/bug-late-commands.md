@@ -16,7 +16,7 @@
 - `job retire` of an existing job was queued, and refused only by the committer. After a timeout and a deletion it was valid. It is now refused before it is queued (`retirementOfAnExistingJobIsNotQueuedForItsDeletion`).
 - A node that was paused with a call of `job cancel` could cancel a later submission. It now checks that the call is active, as other commands do. This has no test.
 - A table applies its requests in order, and a late `job reset-source-time` only lowers a time. `table accept-rollback` and `table accept-snapshot` name their snapshot.
-- Not changed: `table confirm-replays` names nothing, so a timed-out one also confirms the replays of a later rollback. A stale committer can still register a job that its state shows as not adopted. Both are from reading.
+- Not changed: `table confirm-replays` names nothing, so a timed-out one also confirms the replays of a later rollback. A stale committer can still register a job that its state shows as not adopted. Both were from reading, and were [confirmed and fixed later](bug-late-confirmation-and-registration.md).
 
 ## Options
 

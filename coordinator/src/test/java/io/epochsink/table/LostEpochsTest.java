@@ -7,8 +7,10 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.TableStore;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
+import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -76,6 +78,43 @@ class LostEpochsTest extends SequencedTableTest {
 
         fixture.loadTable().updateProperties().remove(property).commit();
 
+        TableFixture.waitUntil(
+                "the node has acted on the removal",
+                () -> node.getFailedAppendCount() >= 3
+                        || fixture.loadTable().properties().containsKey(property));
+        assertThat(fixture.loadTable().properties()).doesNotContainKey(property);
+    }
+
+    @Test
+    void nodeWithoutAQuorumDoesNotRegisterAJobThatItsSuccessorHasAdoptedAndRemoved() {
+        saveEpochs(1);
+        String uuid = UUID.randomUUID().toString();
+        JobState submitted = JobState.newBuilder()
+                .setSpec(TestJob.createSpec("late"))
+                .setUuid(uuid)
+                .setOwner(node.getState().getJobsOrThrow(job.getName()).getOwner())
+                .build();
+        node.close();
+        try (var refusal =
+                fixture.simulator.addFault(Fault.error(Target.COMMIT, 503).forSubstring(uuid))) {
+            node = new TestNode(
+                    fixture,
+                    node.getState().toBuilder().putJobs("late", submitted).build());
+            TableFixture.waitUntil("the registration is sent", () -> refusal.getTriggerCount() > 0);
+            node.disconnectLog();
+
+            // The registration by the successor and the removal of that watermark leave these two changes.
+            fixture.loadTable()
+                    .updateProperties()
+                    .set(
+                            RegisteredJobs.PROPERTY,
+                            RegisteredJobs.findNextValue(getMetadata(fixture.loadTable()), List.of(uuid))
+                                    .orElseThrow())
+                    .commit();
+            fixture.appendExternalRow(-1);
+        }
+
+        String property = "epochsink.watermark.late";
         TableFixture.waitUntil(
                 "the node has acted on the removal",
                 () -> node.getFailedAppendCount() >= 3

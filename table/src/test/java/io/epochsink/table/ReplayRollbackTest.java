@@ -305,10 +305,7 @@ class ReplayRollbackTest extends SimulatedTableTest {
         assertThat(isReplayed()).isTrue();
         assertThat(readIndex().getUncertainOffsets().countOffsets()).isEqualTo(1);
 
-        committer.commitRequest(TableRequest.newBuilder()
-                .setId("confirm")
-                .setConfirmsReplays(true)
-                .build());
+        committer.commitRequest(createConfirmation("confirm"));
         assertThat(readIndex().getUncertainOffsets().countOffsets()).isZero();
 
         fixture.loadTable().manageSnapshots().rollbackTo(epochSnapshotId).commit();
@@ -316,6 +313,36 @@ class ReplayRollbackTest extends SimulatedTableTest {
         removeSnapshot(replaySnapshotId);
         assertThat(isReplayed()).isTrue();
         assertThat(readIndex().getUncertainOffsets().countOffsets()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void confirmationDoesNotApplyAfterALaterReplacementOfMain(boolean commitsBeforeConfirmation) {
+        TableRequest lateConfirmation = createConfirmation("late");
+        TableOperations operations = ((BaseTable) fixture.loadTable()).operations();
+        operations.commit(
+                operations.current(),
+                TableMetadata.buildFrom(operations.current()).removeRef("main").build());
+        fixture.appendExternalRow(-1);
+        fixture.loadTable().updateProperties().remove("epochsink.lineage").commit();
+        if (commitsBeforeConfirmation) {
+            committer.commitFence();
+        }
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isPositive();
+
+        committer.commitRequest(lateConfirmation);
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isPositive();
+
+        committer.commitRequest(createConfirmation("repeated"));
+        assertThat(readIndex().getUncertainOffsets().countOffsets()).isZero();
+    }
+
+    private TableRequest createConfirmation(String id) {
+        return TableRequest.newBuilder()
+                .setId(id)
+                .setBaseSequenceNumber(loadMetadata().lastSequenceNumber())
+                .setConfirmsReplays(true)
+                .build();
     }
 
     private void removeSnapshot(long snapshotId) {

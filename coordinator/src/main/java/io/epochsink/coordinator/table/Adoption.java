@@ -75,6 +75,8 @@ final class Adoption {
     /** What the table recorded of the job before the term was confirmed. */
     private Optional<JobSourceTime> confirmedSourceTime = Optional.empty();
 
+    private boolean wasRegistered;
+
     private @Nullable TableRequest settingsRequest;
 
     private @Nullable TableView fencedView;
@@ -134,10 +136,12 @@ final class Adoption {
             });
         }
         Optional<JobSourceTime> sourceTime = view.findSourceTime(job.getSpec().getName());
+        boolean isRegistered = view.isRegistered(job.getUuid());
         if (step == Step.MOVE_BRANCH
-                && sourceTime.filter(JobSourceTime::closed).isPresent()
-                && !sourceTime.equals(confirmedSourceTime)) {
-            // The job may have been deleted since, and a deposed committer must not end its retirement.
+                && needsRegistration(view)
+                && (!sourceTime.equals(confirmedSourceTime) || isRegistered != wasRegistered)) {
+            // The job may have been deleted since. A deposed committer must not end its retirement, or restore its
+            // removed watermark.
             step = Step.CONFIRM_TERM;
         }
         if (step == Step.CONFIRM_TERM) {
@@ -146,6 +150,7 @@ final class Adoption {
                 baseLoadNumber = context.loader.requestLoad();
                 priorRequestNumber = context.builtRequests.getLastNumber();
                 confirmedSourceTime = sourceTime;
+                wasRegistered = isRegistered;
                 step = Step.MOVE_BRANCH;
             });
         }

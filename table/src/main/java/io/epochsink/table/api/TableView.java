@@ -28,6 +28,11 @@ public interface TableView {
     /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
     Optional<Watermark> findWatermark(String job);
 
+    /** Returns whether the job has or has had a watermark. */
+    default boolean isRegistered(String jobUuid) {
+        return false;
+    }
+
     /** Returns the failure of {@code job}, whose watermark in {@code table} is rolled back. */
     default String describeRollback(String table, String job) {
         Watermark watermark = findWatermark(job).orElseThrow();

@@ -32,6 +32,7 @@ import io.epochsink.table.metadata.MainHistory;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.MissingEpochs;
 import io.epochsink.table.metadata.OtherClientRows;
+import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.metadata.ReplayWatermark;
 import io.epochsink.table.metadata.ReplayedCounts;
 import io.epochsink.table.metadata.SourceTimeEdits;
@@ -51,6 +52,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,6 +80,7 @@ public final class LoadedTable implements TableView {
     private final Map<String, Optional<Set<String>>> addedNamesBySchema = new ConcurrentHashMap<>();
     private final Supplier<TableLocations> locations;
     private final Supplier<SharedUnits> sharedUnits;
+    private final Supplier<Predicate<String>> registeredJobs;
     private final Supplier<TableVersion> version =
             Suppliers.memoize(() -> TableVersions.describeTable(this, watermarkErrors))::get;
     private final Supplier<Boolean> lacksTableTimes =
@@ -101,6 +104,7 @@ public final class LoadedTable implements TableView {
         this.metadata = metadata;
         this.earlierSchemas = earlierSchemas;
         this.storageConfig = storageConfig;
+        registeredJobs = Suppliers.memoize(() -> RegisteredJobs.readFrom(metadata))::get;
         lineage = history.lineage();
         this.history = history;
         publishedEpochs = new PublishedEpochs(
@@ -423,6 +427,11 @@ public final class LoadedTable implements TableView {
     /** Returns the ranges that no committed acceptance covers. */
     Collection<MissingEpochs> listMissingEpochs() {
         return missingEpochs.values();
+    }
+
+    @Override
+    public boolean isRegistered(String jobUuid) {
+        return registeredJobs.get().test(jobUuid);
     }
 
     public MainHistory getHistory() {

@@ -37,7 +37,7 @@ public record RequestAppender(TableClient client, ReplayAppender replays, Loaded
                 commit.setSchema(SchemaEvolution.evolveTable(
                         base.getName(), base.getMetadata(), List.of(request.getSchemaJson())));
             case FIELD_IDENTITIES -> replaceIdentities(commit, request.getFieldIdentities());
-            case CONFIRMS_REPLAYS -> commit.confirmReplays();
+            case CONFIRMS_REPLAYS -> commit.confirmReplays(request.getBaseSequenceNumber());
             default -> throw new InvalidJobException("The request has no change that this release supports");
         }
         return commit;

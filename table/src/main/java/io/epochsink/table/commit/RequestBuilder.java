@@ -22,7 +22,6 @@ import io.epochsink.table.metadata.Acceptances;
 import io.epochsink.table.metadata.DeadLetterEpochs;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.Lineage;
-import io.epochsink.table.metadata.MainPosition;
 import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.metadata.MetadataUploader;
@@ -46,6 +45,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.HistoryEntry;
@@ -209,8 +209,23 @@ public final class RequestBuilder {
         acceptedEpochs = lostEpochs;
     }
 
-    /** Makes the request's first snapshot confirm the earlier replays. */
-    void confirmReplays() {
+    /**
+     * Makes the request's first snapshot confirm the earlier replays.
+     *
+     * @throws InvalidJobException if {@code main} may have been moved since {@code checkedSequenceNumber}, at which the operator
+     *     has checked the rows
+     */
+    void confirmReplays(long checkedSequenceNumber) {
+        LongStream rollbackSequenceNumbers = LongStream.concat(
+                Rollbacks.readFrom(base.getMetadata()).forks().stream().mapToLong(Lineage.Fork::sequenceNumber),
+                base.getHistory().acceptances().rollbacks().stream().mapToLong(Acceptances.Rollback::sequenceNumber));
+        if (mayBeRolledBack()
+                || !base.getHistory().position().isLocated()
+                || rollbackSequenceNumbers.anyMatch(sequenceNumber -> sequenceNumber > checkedSequenceNumber)) {
+            throw new InvalidJobException(
+                    "Table %s may have been rolled back since the command started; check the rows of the unverified replays, and repeat the command"
+                            .formatted(base.getName()));
+        }
         confirmsReplays = true;
     }
 
@@ -491,11 +506,7 @@ public final class RequestBuilder {
                     Lineage.PURGED_ROW_COUNT_PROPERTY,
                     Long.toString(Lineage.readPurgedRowCount(base.getMetadata()) + purgedRowCount));
         }
-        MainPosition position = base.getHistory().position();
-        boolean mayBeRolledBack = base.getLineage().equals(Lineage.EMPTY)
-                ? !base.getJobNames().isEmpty()
-                : position.sequenceNumber() < base.getLineage().head().sequenceNumber();
-        Rollbacks.findNextValue(base.getHistory(), mayBeRolledBack)
+        Rollbacks.findNextValue(base.getHistory(), mayBeRolledBack())
                 .ifPresent(value -> properties.put(Rollbacks.PROPERTY, value));
         RegisteredJobs.findNextValue(
                         base.getMetadata(),
@@ -514,6 +525,14 @@ public final class RequestBuilder {
                 .ifPresent(value -> properties.put(Acceptances.PROPERTY, value));
         properties.put(Lineage.PROPERTY, createLineage(last).toJson());
         return properties;
+    }
+
+    /** Returns whether another client may have moved {@code main} since epochsink's last commit. */
+    private boolean mayBeRolledBack() {
+        return base.getLineage().equals(Lineage.EMPTY)
+                ? !base.getJobNames().isEmpty()
+                : base.getHistory().position().sequenceNumber()
+                        < base.getLineage().head().sequenceNumber();
     }
 
     private Lineage createLineage(Snapshot last) {

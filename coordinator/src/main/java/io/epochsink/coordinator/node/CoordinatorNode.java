@@ -28,10 +28,12 @@ import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import io.epochsink.runtime.Alarm;
 import io.epochsink.runtime.EventLoop;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -43,10 +45,14 @@ import java.util.function.Consumer;
  * routes writers' messages to them. Every method is called on the event loop.
  *
  * <p>A node needs no lease. One that has lost a term without knowing it can record nothing, and its catalog requests
- * hold only prepared epochs on a pinned base.
+ * hold only prepared epochs on a pinned base. One that knows itself to be excluded still stops its committers, because their
+ * maintenance would compete with that of their successors.
  */
 public final class CoordinatorNode {
     private static final int MAX_TIMED_OUT_PROCESS_COUNT = 2_000;
+
+    /** A node that returns from an outage can reach a peer a moment before it hears the leader. */
+    private static final Duration EXCLUSION_TIMEOUT = Duration.ofSeconds(2);
 
     private final String nodeId;
     private final String incarnation;
@@ -66,6 +72,8 @@ public final class CoordinatorNode {
     private final SortedMap<String, TermSupervisor<TableCommitter>> committers = new TreeMap<>();
     private Routing routing = new Routing(ClusterTransitions.INITIAL_STATE);
     private boolean inContact = true;
+    private OptionalLong exclusionStartNanos = OptionalLong.empty();
+    private boolean areCommittersSuspended;
     private boolean closed;
 
     /** {@code incarnation} is the one under which this process registers in the replicated state. */
@@ -132,6 +140,28 @@ public final class CoordinatorNode {
         this.inContact = inContact;
     }
 
+    /** Says, periodically, whether the other nodes have a leader that this node does not hear, as after its removal. */
+    public void onExclusionPolled(boolean isExcluded) {
+        exclusionStartNanos = isExcluded
+                ? OptionalLong.of(exclusionStartNanos.orElse(environment.loop().getNanoTime()))
+                : OptionalLong.empty();
+        boolean hasTimedOut = isExcluded
+                && environment
+                                .loop()
+                                .getElapsed(exclusionStartNanos.getAsLong())
+                                .compareTo(EXCLUSION_TIMEOUT)
+                        >= 0;
+        // The end of the other nodes' quorum does not make this node's state current.
+        boolean suspends = hasTimedOut || (areCommittersSuspended && !inContact);
+        if (suspends != areCommittersSuspended) {
+            areCommittersSuspended = suspends;
+            committers.forEach((table, supervisor) -> {
+                catalogScheduler.removeTable(table);
+                supervisor.setSuspended(suspends);
+            });
+        }
+    }
+
     /** Accepts a writer process's stream. The transport passes its batches and its end to the result. */
     public NodeStream openStream(WriterConnection connection) {
         NodeStream stream = new NodeStream(this, environment, connection);
@@ -189,7 +219,7 @@ public final class CoordinatorNode {
             }
             Optional<String> nodeError = inContact
                     ? supervisor.findFailure(status.getBlockersCount() > 0)
-                    : Optional.of("Node " + nodeId + " has no contact with a quorum of coordinators");
+                    : Optional.of(describeLostContact());
             nodeError.ifPresent(
                     error -> Blockers.prependBlocker(status, BlockerCause.COORDINATOR.createBlocker(error)));
             return status.build();
@@ -202,6 +232,12 @@ public final class CoordinatorNode {
             TableStatus.Builder status = supervisor
                     .queryMachine(TableCommitter::getStatus)
                     .orElseGet(() -> TableStatus.newBuilder().setTable(table).setTerm(supervisor.getTerm()));
+            if (supervisor.isSuspended()) {
+                return status.setOwner(nodeId)
+                        .setBlockedCause(BlockerCause.COORDINATOR.getLabel())
+                        .setBlockedBy(describeLostContact())
+                        .build();
+            }
             if (supervisor.findFailure(!status.getBlockedBy().isEmpty()).isPresent()) {
                 status.setBlockedCause(BlockerCause.COORDINATOR.getLabel());
             }
@@ -266,6 +302,10 @@ public final class CoordinatorNode {
         coordinators
                 .values()
                 .forEach(supervisor -> supervisor.runTask(coordinator -> coordinator.onStreamClosed(stream)));
+    }
+
+    private String describeLostContact() {
+        return "Node " + nodeId + " has no contact with a quorum of coordinators";
     }
 
     private boolean hasNewCommit(JobState job) {

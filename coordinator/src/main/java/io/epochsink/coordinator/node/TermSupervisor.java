@@ -57,6 +57,7 @@ final class TermSupervisor<T> {
     private String failure = "";
     private long failureNanos;
     private int failureCount;
+    private boolean isSuspended;
 
     /** {@code onRestartInTerm} runs when a new instance has started without a new term, which nobody else can see. */
     TermSupervisor(String description, NodeEnvironment environment, Consumer<T> closer, Runnable onRestartInTerm) {
@@ -75,10 +76,23 @@ final class TermSupervisor<T> {
     void onGrant(Grant<T> next) {
         boolean isNewTerm = grant == null || grant.term() != next.term();
         grant = next;
-        if (isNewTerm) {
+        if (isNewTerm && !isSuspended) {
             startMachine(next);
         } else {
             runTask(next.update());
+        }
+    }
+
+    boolean isSuspended() {
+        return isSuspended;
+    }
+
+    /** A suspended supervisor has no instance. Afterwards it starts one as after a failure. */
+    void setSuspended(boolean suspended) {
+        if (suspended != isSuspended) {
+            isSuspended = suspended;
+            closeMachine();
+            alarm.wakeNow();
         }
     }
 
@@ -155,7 +169,9 @@ final class TermSupervisor<T> {
         Grant<T> current = grant;
         if (current == null
                 || machine != null
-                || !alarm.checkOrArmTimeout(failureNanos, RESTART_BACKOFF.getDelay(failureCount - 1))) {
+                || isSuspended
+                || (failureCount > 0
+                        && !alarm.checkOrArmTimeout(failureNanos, RESTART_BACKOFF.getDelay(failureCount - 1)))) {
             return;
         }
         if (current.canEndTerm()) {

@@ -128,6 +128,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         return !closed && controller.isInContact();
     }
 
+    /** Returns whether a peer has a leader while this node is not in contact, as after its removal. Its state is then outdated. */
+    public boolean isExcluded() {
+        return controller.isExcluded();
+    }
+
     /** Returns false if this node has failed or is blocked, so that only a restart of the process can help. */
     public boolean isHealthy() {
         return !local.getFailure().isDone() && !controller.isBlocked();

@@ -47,6 +47,7 @@ final class RaftNodeController {
     private String loggedLeaderId = "";
     private volatile boolean draining;
     private volatile boolean inContact;
+    private volatile boolean isLeaderKnownToPeer;
     private volatile boolean diskStalled;
     private volatile Set<String> stalledPeerIds = Set.of();
     private volatile String blockedBy = "starting";
@@ -101,6 +102,10 @@ final class RaftNodeController {
 
     boolean isInContact() {
         return inContact && !isBlocked();
+    }
+
+    boolean isExcluded() {
+        return !inContact && isLeaderKnownToPeer;
     }
 
     boolean isDiskStalled() {
@@ -159,6 +164,7 @@ final class RaftNodeController {
         detector.advanceClock(elapsed, status, state);
         checkDisks(status);
         inContact = status.getGateOpen() && detector.isInContact() && !policy.isReplaceableForStalledDisk();
+        isLeaderKnownToPeer = detector.isLeaderKnownToPeer();
         prober.sendProbes(status);
         if (prober.isDiscoveryComplete()) {
             local.getGate().recordExpiredNodes(state.getExpiredNodesMap().keySet());

@@ -109,7 +109,8 @@ final class CoordinatorServer implements AutoCloseable {
                         nodeId,
                         member.getIncarnation(),
                         new NodeEnvironment(loop, member, warehouse, config.node(), observer)),
-                member::isInContact);
+                member::isInContact,
+                member::isExcluded);
 
         NodeStatusClient nodes = new NodeStatusClient(nodeId, host, security);
         resources.register(nodes::close);

@@ -35,10 +35,11 @@ final class NodeHost implements AutoCloseable {
     private volatile boolean hasClusterState;
 
     /** Creates the node. The cluster member may call {@link #offerClusterState} before this. */
-    void startNode(Function<EventLoop, CoordinatorNode> factory, BooleanSupplier isInContact) {
+    void startNode(
+            Function<EventLoop, CoordinatorNode> factory, BooleanSupplier isInContact, BooleanSupplier isExcluded) {
         node = factory.apply(loop);
         loop.execute(this::deliverClusterState);
-        loop.execute(() -> pollContact(isInContact));
+        loop.execute(() -> pollContact(isInContact, isExcluded));
     }
 
     /** Returns a future whose value is an exception of the node itself, as opposed to one of a job or a table. */
@@ -121,8 +122,9 @@ final class NodeHost implements AutoCloseable {
         }
     }
 
-    private void pollContact(BooleanSupplier isInContact) {
-        loop.schedule(CONTACT_POLL_INTERVAL, () -> pollContact(isInContact));
+    private void pollContact(BooleanSupplier isInContact, BooleanSupplier isExcluded) {
+        loop.schedule(CONTACT_POLL_INTERVAL, () -> pollContact(isInContact, isExcluded));
         getNode().onContactChanged(isInContact.getAsBoolean());
+        getNode().onExclusionPolled(isExcluded.getAsBoolean());
     }
 }

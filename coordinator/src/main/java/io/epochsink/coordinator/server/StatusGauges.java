@@ -114,11 +114,14 @@ final class StatusGauges implements MultiCollector {
     @Override
     public MetricSnapshots collect() {
         ClusterState state = member.getState();
-        LocalStatusRequest request = LocalStatusRequest.newBuilder()
-                .addAllJobs(state.getJobsMap().keySet())
-                .addAllTables(state.getTablesMap().keySet())
-                .addAllTables(state.getDeadLetterDrainsMap().keySet())
-                .build();
+        // Other nodes own the jobs and tables of an excluded one, and alerts take the maximum over all nodes.
+        LocalStatusRequest request = member.isExcluded()
+                ? LocalStatusRequest.getDefaultInstance()
+                : LocalStatusRequest.newBuilder()
+                        .addAllJobs(state.getJobsMap().keySet())
+                        .addAllTables(state.getTablesMap().keySet())
+                        .addAllTables(state.getDeadLetterDrainsMap().keySet())
+                        .build();
         LocalStatus local = awaitResult(nodes.readLocalStatus(request));
         List<JobStatus> jobs = mergeCommitterStatuses(state, local);
         var raft = member.getStatus();

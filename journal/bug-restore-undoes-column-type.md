@@ -13,4 +13,4 @@ Comparing every stored type was rejected: an operator who adds only the last of 
 
 **Cost.** A requirement is about twice as large.
 
-**Open.** Only jobs with `on_unknown_field: ignore` store columns. For the others it would take an upload for each job, schema and process, and a listing at each submission. That was not built or measured.
+**Open.** Only jobs with `on_unknown_field: ignore` store columns. For the others it would take an upload for each job, schema and process, and a listing at each submission. [A later change](bug-requirements-follow-the-name.md) shares them among all jobs.

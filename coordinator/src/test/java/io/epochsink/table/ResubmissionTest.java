@@ -2,11 +2,11 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SourceSpec;
+import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.events.EventModel;
 import java.util.List;
@@ -124,11 +124,67 @@ class ResubmissionTest extends SimulatedTableTest {
         changeSchema(job, schema -> schema.updateColumn("rate", Types.DoubleType.get()));
         restoreTable(backup);
 
-        String failure = submitJob(job).getFailure();
+        assertThat(submitJob(job).getFailure()).contains("lacks the columns rate (double),");
+    }
 
-        KnownIssue.expectFailure(
-                "A restore of the catalog undoes a column's change of type",
-                () -> assertThat(failure).contains("rate (double)"));
+    @Test
+    void lostColumnIsNotRequiredUnderTheDefaultPolicy() {
+        TestJob job = fixture.startJob(committer, TestJob.createSpec("parcels"));
+        String backup = backUpTable();
+        changeSchema(job, schema -> schema.addColumn("rate", Types.FloatType.get()));
+        restoreTable(backup);
+
+        assertThat(submitJob(job).getFailure()).isEmpty();
+    }
+
+    @Test
+    void jobUnderAnotherNameNeedsTheLostColumns() {
+        TestJob job = startIgnoringJob();
+        String backup = backUpTable();
+        changeSchema(job, schema -> schema.addColumn("note", Types.StringType.get()));
+        restoreTable(backup);
+
+        assertThat(submitUnderName(job, "renamed").getFailure()).contains("lacks the columns note,");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, '', false", "true, '', true", "true, 6, true", "true, 3, false"})
+    void jobUnderAnotherNameStopsBelowALostTruncation(boolean restores, String entry, boolean fails) {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "6");
+        committer.commitEpoch(job);
+        if (restores) {
+            restoreTable(backup);
+        }
+
+        setAcceptedTruncation(job, entry);
+
+        assertThat(submitUnderName(job, "renamed").getFailure())
+                .matches(fails ? ".*set accept_truncation: \\{t-0: 3} .*" : "");
+    }
+
+    @Test
+    void topicThatReturnsByAnUpdateStopsBelowALostTruncation() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "6");
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "");
+        restoreTable(backup);
+        JobState.Builder submission = createSubmission(job).toBuilder();
+        submission.getSpecBuilder().getSourceBuilder().setOptionsJson("{\"topic\": \"u\"}");
+
+        try (TestNode node = startNode(job, submission.build())) {
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+            node.updateJob(job.getState().getSpec());
+
+            assertThat(waitForDecision(node, job.getName()).getFailure()).contains("set accept_truncation: {t-0: 3}");
+        }
     }
 
     @Test
@@ -191,6 +247,45 @@ class ResubmissionTest extends SimulatedTableTest {
         }
 
         assertThat(submitJob(job).getFailure()).matches(restores ? ".*set accept_truncation: \\{t-0: 0} .*" : "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"timestamp_unit, true", "timestamp_unit, false", "source.mapping.amount, true"})
+    void jobStopsBelowAChangeOfItsDecodingUntilThatIsDeleted(String key, boolean changesByUpdate) {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backupBeforeRecords = backUpTable();
+        committer.commitEpoch(job);
+        String backupBeforeChange = backUpTable();
+        try (TestNode node = startNode(job, createSubmission(job))) {
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+            job.changeState(state -> {
+                if (key.equals("timestamp_unit")) {
+                    state.getSpecBuilder().setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS);
+                } else {
+                    state.getSpecBuilder()
+                            .getSourceBuilder()
+                            .setOptionsJson("{\"topic\": \"t\", \"mapping\": {\"amount\": \"value.price\"}}");
+                }
+            });
+            if (changesByUpdate) {
+                node.updateJob(job.getState().getSpec());
+                assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+            }
+        }
+        if (!changesByUpdate) {
+            assertThat(submitJob(job).getFailure()).isEmpty();
+        }
+        committer.commitEpoch(job);
+
+        restoreTable(backupBeforeChange);
+        assertThat(submitJob(job).getFailure()).isEmpty();
+        restoreTable(backupBeforeRecords);
+        String failure = submitJob(job).getFailure();
+        assertThat(failure).contains("has 6 records", key + " changed after 12 records");
+
+        fixture.storage.deleteObjects(List.of(failure.substring(failure.indexOf('(') + 1, failure.indexOf(')'))));
+        assertThat(submitJob(job).getFailure()).isEmpty();
     }
 
     @Test
@@ -311,18 +406,37 @@ class ResubmissionTest extends SimulatedTableTest {
                 .build();
     }
 
-    /** Runs a committer until the job has failed or may start a round, and returns its state. */
+    private JobState submitUnderName(TestJob job, String name) {
+        JobState.Builder submission = createSubmission(job).toBuilder();
+        submission.getSpecBuilder().setName(name);
+        return runJob(job, submission.build());
+    }
+
     private JobState runJob(TestJob job, JobState initial) {
-        ClusterState state = TestNode.createState(job).toBuilder()
-                .putJobs(job.getName(), initial)
-                .build();
-        try (TestNode node = new TestNode(fixture, state)) {
-            TableFixture.waitUntil("the job is failed or verified", () -> {
-                JobState current = node.getState().getJobsOrThrow(job.getName());
-                return !current.getFailure().isEmpty() || (current.getAdopted() && current.getVerifiedTerm() > 0);
-            });
-            return node.getState().getJobsOrThrow(job.getName());
+        try (TestNode node = startNode(job, initial)) {
+            return waitForDecision(node, initial.getSpec().getName());
         }
+    }
+
+    /** Starts a committer whose only job is {@code initial}. */
+    private TestNode startNode(TestJob job, JobState initial) {
+        return new TestNode(
+                fixture,
+                TestNode.createState(job).toBuilder()
+                        .clearJobs()
+                        .putJobs(initial.getSpec().getName(), initial)
+                        .build());
+    }
+
+    /** Waits until the job has failed or may start a round, and returns its state. */
+    private static JobState waitForDecision(TestNode node, String job) {
+        TableFixture.waitUntil("the job is failed or verified", () -> {
+            JobState current = node.getState().getJobsOrThrow(job);
+            return !current.getFailure().isEmpty()
+                    || (current.getAdopted()
+                            && current.getVerifiedTerm() == current.getOwner().getTerm());
+        });
+        return node.getState().getJobsOrThrow(job);
     }
 
     private String backUpTable() {

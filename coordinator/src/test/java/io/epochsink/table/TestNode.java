@@ -9,6 +9,8 @@ import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.CoordinatorRecord;
+import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
@@ -144,6 +146,24 @@ final class TestNode implements AutoCloseable {
     /** {@code observer} gets each later state on the event loop. */
     void setStateObserver(Consumer<ClusterState> observer) {
         stateObserver = observer;
+    }
+
+    /** Replaces the job's spec, and starts its next term. */
+    void updateJob(JobSpec spec) {
+        changeState(current -> {
+                    JobState job = current.getJobsOrThrow(spec.getName());
+                    long term = current.getLastTerm() + 1;
+                    return current.toBuilder()
+                            .setLastTerm(term)
+                            .putJobs(
+                                    spec.getName(),
+                                    job.toBuilder()
+                                            .setSpec(spec)
+                                            .setOwner(createOwner(JOB_NODE, term))
+                                            .build())
+                            .build();
+                })
+                .join();
     }
 
     /** Makes every later append fail, as on a node that was removed. */

@@ -1,6 +1,9 @@
 package io.epochsink.table;
 
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Collections2;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
@@ -40,9 +43,12 @@ import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.JobRecord;
 import io.epochsink.table.ledger.JobRecordCache;
 import io.epochsink.table.ledger.JobRecordStore;
+import io.epochsink.table.ledger.JobRequirement;
 import io.epochsink.table.ledger.PositionReader;
 import io.epochsink.table.ledger.ReplayLedger;
 import io.epochsink.table.maintenance.SharedResources;
+import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.RegisteredJobs;
 import io.epochsink.table.migration.JobRecordMigration;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +74,10 @@ final class IcebergTableStore implements TableStore {
     private final DeadLetterBudget deadLetterBudget;
     private final ReplayLedger replays;
     private final IcebergMaintenanceStore maintenance;
+
+    /** By location. The table's jobs all check the same objects, which are immutable. */
+    private final Cache<String, JobRequirement> requirements =
+            CacheBuilder.newBuilder().weakValues().build();
 
     /** The unfinished calls that have no timeout, which end with the term. */
     private final Queue<CompletableFuture<?>> longCalls = new ConcurrentLinkedQueue<>();
@@ -227,21 +237,33 @@ final class IcebergTableStore implements TableStore {
     @Override
     public CompletableFuture<Void> recordActivation(TableView view, String job) {
         LoadedTable table = (LoadedTable) view;
+        List<String> removedJobs = RegisteredJobs.listRemovedHashes(
+                table.getMetadata(),
+                Collections2.transform(table.getWatermarks().values(), JobWatermark::jobUuid));
         CompletableFuture<Void> upload = calls.submitAction(() -> client.openJobRecords(table, calls)
                 .addRecord(
                         table.identifyJob(job, catalog.getId()),
                         new JobRecord.Event(
                                 JobRecord.State.ACTIVE,
                                 table.findSourceTime(job).orElseThrow().generation(),
-                                JobRecord.SavedPosition.NONE)));
+                                JobRecord.SavedPosition.NONE,
+                                removedJobs.isEmpty() ? null : removedJobs)));
         return resources.uploader().trackUpload(table.getMetadata()::uuid, upload);
     }
 
     @Override
-    public CompletableFuture<JobRequirements> readRequirements(TableView view, String job) {
+    public CompletableFuture<JobRequirements> readRequirements(TableView view, JobSpec job) {
+        LoadedTable table = (LoadedTable) view;
+        return calls.submitCall(() -> StoredRequirements.readFrom(
+                client.openJobRecords(table, calls), table, job, catalog.getId(), requirements));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> checkDecoding(TableView view, JobSpec job, Checkpoint position) {
         LoadedTable table = (LoadedTable) view;
         return calls.submitCall(
-                () -> StoredRequirements.readFrom(client.openJobRecords(table, calls), table, job, catalog.getId()));
+                () -> new DecodingHistory(client.openJobRecords(table, calls), table, job, catalog.getId())
+                        .checkAndStore(position));
     }
 
     @Override

@@ -1,11 +1,19 @@
 package io.epochsink.table;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Collections2;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
+import com.google.common.util.concurrent.UncheckedExecutionException;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
@@ -25,8 +33,9 @@ import io.epochsink.table.ledger.JobRequirement;
 import io.epochsink.table.ledger.JobRequirement.Truncation;
 import io.epochsink.table.ledger.KafkaSourceKeys;
 import io.epochsink.table.metadata.ColumnHistory;
+import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.JsonProperties;
-import io.epochsink.table.metadata.RegisteredJobs;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -36,15 +45,31 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
-/** Compares the {@link JobRequirement}s of one job name with a version of its table. */
-record StoredRequirements(List<JobRequirement> requirements, String catalogId) implements JobRequirements {
+/**
+ * Compares the {@link JobRequirement}s of a table with one of its versions, for one job.
+ *
+ * @param requirements the columns, and the truncations of this job's name
+ * @param otherTruncations those of other names, in this job's topics
+ * @param otherOffsets the highest offset that another job has in the table, for the slices of {@code otherTruncations}
+ */
+record StoredRequirements(
+        List<JobRequirement> requirements,
+        List<JobRequirement> otherTruncations,
+        Map<SliceKey, Long> otherOffsets,
+        String catalogId)
+        implements JobRequirements {
     private static final int MAX_LISTED_COLUMN_COUNT = 20;
     private static final Set<String> NESTED_TYPES = Set.of("struct", "list", "map");
 
@@ -54,22 +79,74 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
     /** The type of a requirement's column with {@code fieldId}. */
     private record RequiredType(String path, int fieldId, String type) {}
 
-    /** Blocks. */
-    static StoredRequirements readFrom(JobRecordStore store, LoadedTable table, String job, String catalogId) {
+    /** Blocks. {@code cache} has requirements by location. */
+    static StoredRequirements readFrom(
+            JobRecordStore store,
+            LoadedTable table,
+            JobSpec spec,
+            String catalogId,
+            Cache<String, JobRequirement> cache) {
+        String job = spec.getName();
         ObjectStorage storage = store.storage();
-        Map<String, JobRequirement> requirements = new ConcurrentSkipListMap<>();
-        List<StoredObject> objects =
-                Lists.newArrayList(storage.listObjects(JobRequirement.getDirectory(table.getLocations(), job)));
-        objects.removeIf(object -> !object.location().endsWith(".json"));
+        String directory = JobRequirement.getDirectory(table.getLocations());
+        List<String> locations = Streams.stream(storage.listObjects(directory))
+                .map(StoredObject::location)
+                .filter(location -> location.endsWith(".json"))
+                .toList();
+        Map<String, JobRequirement> requirementsByLocation = new ConcurrentSkipListMap<>();
         store.runInParallel(
-                objects, object -> requirements.put(object.location(), readRequirement(storage, object.location())));
-        return new StoredRequirements(List.copyOf(requirements.values()), catalogId);
+                locations, location -> requirementsByLocation.put(location, getOrRead(cache, storage, location)));
+        List<JobRequirement> requirements = new ArrayList<>();
+        List<JobRequirement> otherTruncations = new ArrayList<>();
+        requirementsByLocation.forEach((location, stored) -> {
+            boolean isOther = stored.truncation() != null && !location.startsWith(directory + job + "/");
+            (isOther ? otherTruncations : requirements).add(stored);
+        });
+        otherTruncations.removeIf(stored -> !KafkaSourceKeys.hasTopicOf(
+                spec.getSource(), requireNonNull(stored.truncation()).slice().name()));
+        return new StoredRequirements(
+                requirements, otherTruncations, readOtherOffsets(store, table, job, otherTruncations), catalogId);
     }
 
-    private static JobRequirement readRequirement(ObjectStorage storage, String location) {
+    /** An unreadable position counts as one that has passed its job's truncations, so that it stops no other job. */
+    private static Map<SliceKey, Long> readOtherOffsets(
+            JobRecordStore store, LoadedTable table, String job, List<JobRequirement> truncations) {
+        Map<SliceKey, Long> offsets = new ConcurrentHashMap<>();
+        Set<SliceKey> slices = truncations.stream()
+                .map(stored -> requireNonNull(stored.truncation()).slice())
+                .collect(Collectors.toSet());
+        List<String> otherJobs = slices.isEmpty()
+                ? List.of()
+                : List.copyOf(Sets.difference(table.getWatermarks().keySet(), Set.of(job)));
+        store.runInParallel(otherJobs, other -> {
+            Watermark watermark = table.findWatermark(other).orElseThrow();
+            try {
+                SavedPosition.of(store.readSavedPosition(other, watermark))
+                        .selectSlices(slices)
+                        .ranges()
+                        .forEach(range -> offsets.merge(range.toKey(), range.endOffset(), Math::max));
+            } catch (InvalidJobException lostEntry) {
+                truncations.stream()
+                        .filter(stored -> stored.jobUuid().equals(watermark.jobUuid()))
+                        .forEach(stored ->
+                                offsets.put(requireNonNull(stored.truncation()).slice(), Long.MAX_VALUE));
+            }
+        });
+        return offsets;
+    }
+
+    private static JobRequirement getOrRead(
+            Cache<String, JobRequirement> cache, ObjectStorage storage, String location) {
         try {
-            return JsonProperties.parseValue(
-                    location, new String(storage.getObject(location), UTF_8), JobRequirement.class);
+            return cache.get(location, () -> readObject(storage, location, JobRequirement.class));
+        } catch (ExecutionException | UncheckedExecutionException e) {
+            throw new CompletionException(e.getCause());
+        }
+    }
+
+    static <T> T readObject(ObjectStorage storage, String location, Class<T> type) {
+        try {
+            return JsonProperties.parseValue(location, new String(storage.getObject(location), UTF_8), type);
         } catch (InvalidJobException e) {
             // The response may have been truncated, so the error must cause a retry.
             throw new IllegalStateException("The object " + location + " is not JSON of a supported version", e);
@@ -78,37 +155,44 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
 
     @Override
     public Optional<String> findError(TableView view, JobState job, JobPosition position) {
-        if (requirements.isEmpty() || !(view instanceof LoadedTable table)) {
+        if ((requirements.isEmpty() && otherTruncations.isEmpty()) || !(view instanceof LoadedTable table)) {
             return Optional.empty();
         }
-        Predicate<String> isRegistered = RegisteredJobs.readFrom(table.getMetadata());
         Predicate<String> isOwnCatalog = RecordedJobs.readOwnCatalogs(table, catalogId);
-        String jobUuid = table.findWatermark(job.getSpec().getName())
-                .map(Watermark::jobUuid)
-                .orElse("");
-        // Another job that is registered has lost its watermark to an operator, and not to a restore.
-        List<JobRequirement> own = requirements.stream()
-                .filter(stored -> stored.jobUuid().equals(jobUuid) || !isRegistered.test(stored.jobUuid()))
-                .filter(stored ->
-                        job.getSpec().getTable().equals(stored.table()) && isOwnCatalog.test(stored.catalogId()))
-                .toList();
-        return findColumnError(table, job, own).or(() -> findTruncationError(job, position, own));
+        Set<String> currentUuids =
+                Set.copyOf(Collections2.transform(table.getWatermarks().values(), JobWatermark::jobUuid));
+        // A job that is registered has lost its watermark to an operator, and not to a restore.
+        Predicate<JobRequirement> isValid = stored -> job.getSpec().getTable().equals(stored.table())
+                && isOwnCatalog.test(stored.catalogId())
+                && (stored.truncation() == null
+                        || currentUuids.contains(stored.jobUuid())
+                        || !table.isRegistered(stored.jobUuid()));
+        List<JobRequirement> own = requirements.stream().filter(isValid).toList();
+        List<JobRequirement> others = otherTruncations.stream().filter(isValid).toList();
+        return findColumnError(table, job, own)
+                .or(() -> findTruncationError(job, position, own, Map.of()))
+                .or(() -> findTruncationError(job, position, others, otherOffsets));
     }
 
     private static Optional<String> findColumnError(LoadedTable table, JobState job, List<JobRequirement> own) {
-        if (job.getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE) {
-            return Optional.empty();
-        }
         ColumnHistory history = ColumnHistory.readFrom(table.getMetadata());
         Set<String> paths = new TreeSet<>();
         Schema schema = table.getMetadata().schema();
         ListMultimap<Integer, RequiredType> typesByLiveId = ArrayListMultimap.create();
-        own.forEach(stored -> addLostColumns(stored, schema, history, paths, typesByLiveId));
+        // Most names are in every requirement, and a search of the history takes linear time.
+        Table<Integer, String, List<Integer>> idsByName = HashBasedTable.create();
+        BiFunction<Integer, String, List<Integer>> listFieldIds = (parentId, name) ->
+                idsByName.row(parentId).computeIfAbsent(name, unused -> history.listFieldIds(parentId, name));
+        own.forEach(stored -> addLostColumns(stored, schema, listFieldIds, paths, typesByLiveId));
+        if (job.getSpec().getUnknownFieldPolicy() != UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE) {
+            // The other policies add a missing column, or make dead letters.
+            paths.clear();
+        }
         typesByLiveId.asMap().forEach((id, types) -> addLostTypes(schema.findField(id), types, paths));
         return paths.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "Table %s lacks the columns %s%s, which it had when this job saved records, as after a restore of the catalog, so their values would be dropped or changed. Repeat the changes of the schema since the backup, and resume this job. A column that you add and drop again is not required"
+                        "Table %s lacks the columns %s%s, which it had when its jobs saved records, as after a restore of the catalog, so their values would be dropped or changed. Repeat the changes of the schema since the backup, and resume this job. A column that you add and drop again is not required"
                                 .formatted(
                                         table.getName(),
                                         String.join(", ", Iterables.limit(paths, MAX_LISTED_COLUMN_COUNT)),
@@ -119,7 +203,7 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
     private static void addLostColumns(
             JobRequirement requirement,
             Schema schema,
-            ColumnHistory history,
+            BiFunction<Integer, String, List<Integer>> listFieldIds,
             Set<String> paths,
             ListMultimap<Integer, RequiredType> typesByLiveId) {
         Map<Integer, LiveColumn> liveColumnsById = new HashMap<>();
@@ -130,7 +214,7 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
                 continue;
             }
             String path = parent.pathPrefix() + column.name();
-            List<Integer> ids = history.listFieldIds(parent.currentId(), column.name());
+            List<Integer> ids = listFieldIds.apply(parent.currentId(), column.name());
             Optional<Integer> liveId =
                     // Only a restore makes a column continue under another id.
                     (ids.contains(column.fieldId()) ? Stream.of(column.fieldId()) : ids.stream())
@@ -171,14 +255,16 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
                 && TypeUtil.isPromotionAllowed(Types.fromPrimitiveString(from), Types.fromPrimitiveString(to));
     }
 
-    private static Optional<String> findTruncationError(JobState job, JobPosition position, List<JobRequirement> own) {
+    /** The job would continue at {@code otherOffsets} if they are above its own. */
+    private static Optional<String> findTruncationError(
+            JobState job, JobPosition position, List<JobRequirement> stored, Map<SliceKey, Long> otherOffsets) {
         SourceSpec source = job.getSpec().getSource();
         Map<String, Long> entries = KafkaSourceKeys.readAcceptedTruncations(source);
         List<SavedRange> ranges = SavedPosition.of(position).ranges();
-        Map<SliceKey, Long> savedOffsets = new HashMap<>();
-        ranges.forEach(range -> savedOffsets.put(range.toKey(), range.endOffset()));
+        Map<SliceKey, Long> savedOffsets = new HashMap<>(otherOffsets);
+        ranges.forEach(range -> savedOffsets.merge(range.toKey(), range.endOffset(), Math::max));
         Map<String, Long> requiredEntries = new TreeMap<>();
-        for (Truncation truncation : own.stream()
+        for (Truncation truncation : stored.stream()
                 .map(JobRequirement::truncation)
                 .filter(Objects::nonNull)
                 .toList()) {
@@ -194,7 +280,7 @@ record StoredRequirements(List<JobRequirement> requirements, String catalogId) i
         return requiredEntries.isEmpty()
                 ? Optional.empty()
                 : Optional.of(
-                        "This job would read Kafka partitions again from below a truncation that it has accepted, as after a restore of the catalog. The records that the truncation removed cannot be read again, and those that were produced a second time would be saved twice. To continue, set accept_truncation: {%s} with job update, resume this job, and afterwards delete the duplicates"
+                        "This job would read Kafka partitions again from below a truncation that a job of its table has accepted, as after a restore of the catalog. The records that the truncation removed cannot be read again, and those that were produced a second time would be saved twice. To continue, set accept_truncation: {%s} with job update, resume this job, and afterwards delete the duplicates"
                                 .formatted(String.join(
                                         ", ",
                                         Iterables.transform(

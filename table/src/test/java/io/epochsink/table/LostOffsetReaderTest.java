@@ -120,6 +120,22 @@ class LostOffsetReaderTest extends SimulatedTableTest {
                 .isEmpty();
     }
 
+    /** The catalog has no entry for the table after such a restore, and after a drop. */
+    @Test
+    void restoreFromBeforeTheCreationOfTheTableHoldsTheTableTimes() {
+        commitEpoch(startJob(), 7);
+        fixture.externalCatalog.dropTable(TableIdentifier.parse(TableFixture.TABLE), false);
+        replaceCommitter();
+        fixture.startJob(committer, TestJob.createSpec("other"));
+
+        JobRecords records =
+                committer.store().readJobRecords(committer.loadTable(), true).join();
+
+        KnownIssue.expectFailure(
+                "The catalog is restored to before a table's creation",
+                () -> assertThat(records.listLostJobs(committer.loadTable())).containsOnlyKeys("parcels"));
+    }
+
     @Test
     void tableWithAStateLocationFindsTheStartOffsetsOfAnEarlierTableWithoutOne() {
         commitEpoch(startJob(), 7);
@@ -237,6 +253,29 @@ class LostOffsetReaderTest extends SimulatedTableTest {
                 job.prepareEmptyEpoch();
                 job.rewindTo(previous);
             }
+            committer.commitEpoch(job);
+        }
+
+        assertThat(readLostOffsets("parcels")).containsExactly(7L, 7L);
+    }
+
+    /** Epochs 2 and 3 are lost. Each later epoch has a second entry, like the copy of a slow upload. */
+    @Test
+    void lostSlicesAreFoundBeforeManyEpochsWithTwoEntries() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        Checkpoint restored = job.getCheckpoint();
+        String backup = backUpTable();
+        commitEpoch(job, 7);
+        commitEpoch(job, 7);
+        restoreTable(backup);
+        job.rewindTo(restored);
+        committer.commitEpochs(job, 2);
+
+        for (int count = 0; count < 20; count++) {
+            Checkpoint previous = job.getCheckpoint();
+            job.prepareEmptyEpoch();
+            job.rewindTo(previous);
             committer.commitEpoch(job);
         }
 
@@ -572,6 +611,52 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         restoreTable(backup);
 
         assertThat(readLostOffsets("parcels")).containsExactly(50L, 50L);
+    }
+
+    @Test
+    void earlierRemovedJobDoesNotCoverTheRecordsThatALostJobHasReadAgain() {
+        runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("earlier")), 5);
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        commitFirstEpochFrom(lost, 5);
+        recordDeletion(lost);
+
+        restoreTable(backup);
+
+        assertThat(readLostOffsets("parcels")).containsExactly(5L, 5L);
+        assertThat(readLostOffsets("renamed")).containsExactly(5L, 5L);
+        assertThat(fixture.auditTable()).get().asString().contains("job parcels: it had saved 6 records");
+    }
+
+    /** The job's records name no earlier removal. */
+    @Test
+    void earlierRemovedJobDoesNotCoverTheRecordsOfALostJobOfRelease5() {
+        runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("earlier")), 5);
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        fixture.storage.deleteObjects(fixture.listObjects(fixture.getJobRecordDirectory() + "parcels/"));
+        commitFirstEpochFrom(lost, 5);
+        recordDeletion(lost);
+        restoreTable(backup);
+
+        List<Long> offsets = readLostOffsets("renamed");
+
+        KnownIssue.expectFailure(
+                "A restore removes a whole Kafka job", () -> assertThat(offsets).containsExactly(5L, 5L));
+    }
+
+    @Test
+    void laterRemovedJobCoversTheRecordsOfALostJob() {
+        runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("earlier")), 5);
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        commitFirstEpochFrom(lost, 5);
+        recordDeletion(lost);
+        restoreTable(backup);
+
+        runAndRemoveJob(fixture.startJob(committer, TestJob.createSpec("later")), 5);
+
+        assertThat(readLostOffsets("renamed")).isEmpty();
     }
 
     private void runAndRemoveJob(TestJob job, long startOffset) {

@@ -4,6 +4,7 @@ import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.JobIndex;
 import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import java.util.HashSet;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.Set;
 /**
  * The jobs whose replicated state is known not to come from a backup. State can be restored only while nodes are stopped,
  * and after that a job is adopted, verified or prepares an epoch only once a commit has shown the table's current version.
+ * A job that reads or decodes other input since an update is not current either, because it has not been checked for that.
  */
 final class CurrentJobs {
     private final Set<String> names = new HashSet<>();
@@ -25,7 +27,10 @@ final class CurrentJobs {
             change.removedJobs().forEach(names::remove);
             change.listJobs().forEach(job -> {
                 String name = job.getSpec().getName();
-                if (hasAdvanced(previous.getJobsOrDefault(name, JobState.getDefaultInstance()), job)) {
+                JobState before = previous.getJobsOrDefault(name, JobState.getDefaultInstance());
+                if (before.getAdopted() && !hasSameInput(before.getSpec(), job.getSpec())) {
+                    names.remove(name);
+                } else if (hasAdvanced(before, job)) {
                     names.add(name);
                 }
             });
@@ -35,6 +40,12 @@ final class CurrentJobs {
 
     boolean containsJob(String name) {
         return names.contains(name);
+    }
+
+    private static boolean hasSameInput(JobSpec before, JobSpec after) {
+        return before.getSource().equals(after.getSource())
+                && before.getTimestampUnit() == after.getTimestampUnit()
+                && before.getColumnTimestampUnitsList().equals(after.getColumnTimestampUnitsList());
     }
 
     /** A committed epoch proves nothing, because a lagging replica can show an epoch that the backup has as prepared. */

@@ -1,22 +1,33 @@
 package io.epochsink.coordinator.table;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.JobRequirements;
 import io.epochsink.table.api.TableView;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a job that a restore of the catalog has taken back to before one of its columns or accepted truncations. Such a job is
- * submitted again, or returns with restored coordinator state, so a job that is known to be current is not checked.
+ * Stops a job that a restore of the catalog has taken back to before a change of a column, an accepted truncation, or a change
+ * of its decoding. Such a job is submitted again, or returns with restored coordinator state, so a job that is known to be
+ * current is not checked.
  */
 final class RequirementCheck {
+    private static final Set<String> DECODED_SOURCE_TYPES = Set.of("kafka", "jsonl", "application");
+
     private final CommitContext context;
     private final CallSlot calls;
     private @Nullable JobRequirements requirements;
+    private Optional<String> decodingError = Optional.empty();
+
+    // The specs for which requirements and decodingError were read.
+    private @Nullable JobSpec requirementsSpec;
+    private @Nullable JobSpec decodingSpec;
 
     RequirementCheck(CommitContext context, String job) {
         this.context = context;
@@ -25,8 +36,15 @@ final class RequirementCheck {
 
     /** Starts the read that {@link #checkJob} needs, so that it overlaps the job's fence. */
     void startDueRead(JobState job, TableView view) {
-        if (requirements == null && needsCheck(job) && view.findVersion().isPresent() && calls.isFree()) {
-            calls.startCall(context.store.readRequirements(view, job.getSpec().getName()), read -> requirements = read);
+        JobSpec spec = job.getSpec();
+        if (!Objects.equals(spec, requirementsSpec)
+                && needsCheck(job)
+                && view.findVersion().isPresent()
+                && calls.isFree()) {
+            calls.startCall(context.store.readRequirements(view, spec), read -> {
+                requirements = read;
+                requirementsSpec = spec;
+            });
         }
     }
 
@@ -41,10 +59,29 @@ final class RequirementCheck {
             return true;
         }
         startDueRead(job, view);
-        if (requirements == null) {
+        if (requirements == null || !Objects.equals(job.getSpec(), requirementsSpec)) {
             return false;
         }
         requirements.findError(view, job, position).ifPresent(error -> {
+            throw new InvalidJobException(error);
+        });
+        return checkDecoding(job.getSpec(), view, position);
+    }
+
+    private boolean checkDecoding(JobSpec spec, TableView view, JobPosition position) {
+        if (!DECODED_SOURCE_TYPES.contains(spec.getSource().getType())) {
+            return true;
+        }
+        if (!Objects.equals(spec, decodingSpec)) {
+            if (calls.isFree()) {
+                calls.startCall(context.store.checkDecoding(view, spec, position.checkpoint()), error -> {
+                    decodingError = error;
+                    decodingSpec = spec;
+                });
+            }
+            return false;
+        }
+        decodingError.ifPresent(error -> {
             throw new InvalidJobException(error);
         });
         return true;
@@ -55,10 +92,7 @@ final class RequirementCheck {
     }
 
     private boolean needsCheck(JobState job) {
-        boolean mayHaveRequirements = job.getSpec().getSource().getType().equals("kafka")
-                || job.getSpec().getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE;
-        return mayHaveRequirements
-                && !(job.getAdopted()
-                        && context.environment.isJobCurrent().test(job.getSpec().getName()));
+        return !job.getAdopted()
+                || !context.environment.isJobCurrent().test(job.getSpec().getName());
     }
 }

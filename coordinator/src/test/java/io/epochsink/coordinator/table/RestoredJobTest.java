@@ -426,6 +426,7 @@ class RestoredJobTest {
                 Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> switch (method.getName()) {
                     case "readRequirements" -> completedFuture(JobRequirements.NONE);
                     case "loadTable" -> completedFuture(new View(new TreeMap<>(watermarks), lastJob));
+                    case "checkDecoding" -> completedFuture(Optional.empty());
                     case "recordActivation" -> completedFuture(null);
                     case "readSavedPosition" ->
                         readError != null

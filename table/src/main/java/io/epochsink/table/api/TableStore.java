@@ -1,6 +1,7 @@
 package io.epochsink.table.api;
 
 import io.epochsink.protocol.v1.Checkpoint;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import java.util.List;
@@ -81,9 +82,17 @@ public interface TableStore extends AutoCloseable {
         return CompletableFuture.completedFuture(null);
     }
 
-    /** Reads what the epochs under the name {@code job} have depended on. {@code view} is of a table that exists. */
-    default CompletableFuture<JobRequirements> readRequirements(TableView view, String job) {
+    /** Reads what the table's epochs have depended on, as far as it concerns {@code job}. {@code view} is of a table that exists. */
+    default CompletableFuture<JobRequirements> readRequirements(TableView view, JobSpec job) {
         return CompletableFuture.completedFuture(JobRequirements.NONE);
+    }
+
+    /**
+     * Returns why {@code job} must not continue at {@code position}: it has saved later records under more than one definition.
+     * Otherwise it stores that the job's definition applies from there. {@code view} has the job's watermark.
+     */
+    default CompletableFuture<Optional<String>> checkDecoding(TableView view, JobSpec job, Checkpoint position) {
+        return CompletableFuture.completedFuture(Optional.empty());
     }
 
     /** Returns whether object storage is known to delay the table's catalog calls. Performs no I/O. */

@@ -17,7 +17,6 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.protocol.v1.TableLayout;
-import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.UploadItem;
 import io.epochsink.table.api.CompletedEpoch;
@@ -62,7 +61,7 @@ public final class EpochWriter {
             CacheBuilder.newBuilder().maximumSize(Limits.MAX_JOBS).build();
 
     /** A requirement is stored again only by another process, or after its eviction. */
-    private final Cache<JobRequirement, Boolean> storedRequirements = CacheBuilder.newBuilder()
+    private final Cache<RequirementKey, Boolean> storedRequirements = CacheBuilder.newBuilder()
             .maximumSize(4L * Limits.MAX_JOBS)
             .expireAfterAccess(Duration.ofHours(1))
             .build();
@@ -71,10 +70,19 @@ public final class EpochWriter {
     private final Cache<String, Boolean> slowLedgerJobs =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
+    /** A table that is created again, or gets another ledger path, lacks the objects of equal requirements. */
+    private record RequirementKey(String locationsJson, JobRequirement requirement) {
+        static RequirementKey of(JobState job, JobRequirement requirement) {
+            return new RequirementKey(
+                    job.getLayout().getWritePropertiesOrThrow(TableLocations.LAYOUT_KEY), requirement);
+        }
+    }
+
     private record Encoders(
             EpochManifestEncoder data,
             @Nullable EpochManifestEncoder deadLetters,
             Supplier<ParquetLayout> parquetLayout,
+            int schemaId,
             List<ColumnHistory.Name> columns,
             SortedMap<Integer, String> columnTypes) {}
 
@@ -133,7 +141,8 @@ public final class EpochWriter {
                 relocateManifest(entry.getDeadLettersBuilder(), relocations);
             }
             if (entry.build().equals(written)) {
-                requirements.forEach(requirement -> storedRequirements.put(requirement, true));
+                requirements.forEach(
+                        requirement -> storedRequirements.put(RequirementKey.of(epoch.job(), requirement), true));
                 PreparedEpoch prepared =
                         copies.getPreparedEpoch(relocations.getOrDefault(original.location(), original.location()));
                 if (relocations.containsKey(original.location())) {
@@ -173,9 +182,10 @@ public final class EpochWriter {
         JobState job = epoch.job();
         String table = job.getSpec().getTable();
         List<JobRequirement> requirements = new ArrayList<>();
-        if (job.getSpec().getUnknownFieldPolicy() == UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE) {
-            requirements.add(new JobRequirement(
-                    job.getUuid(), table, catalogId, encoders.columns(), encoders.columnTypes(), null));
+        // No backup of the table precedes its first schema.
+        if (encoders.schemaId() != 0) {
+            requirements.add(
+                    new JobRequirement("", table, catalogId, encoders.columns(), encoders.columnTypes(), null));
         }
         KafkaSourceKeys.readAcceptedTruncations(job.getSpec().getSource()).forEach((name, offset) -> {
             int index = Iterables.indexOf(
@@ -193,7 +203,8 @@ public final class EpochWriter {
                         new JobRequirement.Truncation(SliceKey.of(job.getSlices(index)), offset)));
             }
         });
-        requirements.removeIf(requirement -> storedRequirements.getIfPresent(requirement) != null);
+        requirements.removeIf(
+                requirement -> storedRequirements.getIfPresent(RequirementKey.of(job, requirement)) != null);
         return requirements;
     }
 
@@ -307,7 +318,8 @@ public final class EpochWriter {
                 Suppliers.memoize(() -> new ParquetLayout(schema, layout.getWritePropertiesMap()))::get;
         List<ColumnHistory.Name> columns = List.copyOf(ColumnHistory.listNames(schema));
         if (layout.getDeadLetterDataLocation().isEmpty()) {
-            return new Encoders(data, null, parquetLayout, columns, JobRequirement.listColumnTypes(schema));
+            return new Encoders(
+                    data, null, parquetLayout, schema.schemaId(), columns, JobRequirement.listColumnTypes(schema));
         }
         return new Encoders(
                 data,
@@ -315,6 +327,7 @@ public final class EpochWriter {
                         readLocations(layout, TableLocations.DEAD_LETTER_PROPERTY),
                         PartitionSpec.builderFor(DeadLetterTable.SCHEMA).build()),
                 parquetLayout,
+                schema.schemaId(),
                 columns,
                 JobRequirement.listColumnTypes(schema));
     }

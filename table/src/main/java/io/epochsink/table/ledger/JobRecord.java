@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable fact about a job, which outlives a restore of the catalog and a loss of the coordinators' state.
@@ -38,8 +39,21 @@ public record JobRecord(long generation, Identity identity, Event event) {
         MIGRATED
     }
 
-    /** Only a retirement with a generation above {@code sourceTimeGeneration} is later than the event. */
-    public record Event(State state, long sourceTimeGeneration, SavedPosition saved) {
+    /**
+     * Only a retirement with a generation above {@code sourceTimeGeneration} is later than the event.
+     *
+     * @param removedJobs the hashes in {@code epochsink.registered-jobs} that had no watermark at an activation; null if there was
+     *     none, and before release 0.6.0
+     */
+    public record Event(
+            State state,
+            long sourceTimeGeneration,
+            SavedPosition saved,
+            @Nullable List<String> removedJobs) {
+        public Event(State state, long sourceTimeGeneration, SavedPosition saved) {
+            this(state, sourceTimeGeneration, saved, null);
+        }
+
         public static Event describeDeletion(JobState job) {
             JobPosition position = new JobPosition(
                     job.getCommitted(),

@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * An immutable fact without which a job cannot read its records again after a restore of the catalog. It is stored before the
  * first epoch that depends on it is prepared.
  *
+ * @param jobUuid empty for columns, which all jobs of the table share
  * @param table a registered copy of the table differs in this name or in {@code catalogId}
- * @param columns those of a job that drops the values of unknown fields, parents first; empty for a truncation
+ * @param columns those of one schema, parents first; empty for a truncation
  * @param columnTypes by field id, in the form of {@link #formatType}; null for a truncation
  */
 public record JobRequirement(
@@ -55,13 +56,14 @@ public record JobRequirement(
                 Maps.transformValues(TypeUtil.indexById(schema.asStruct()), field -> formatType(field.type())));
     }
 
-    public static String getDirectory(TableLocations locations, String job) {
-        return locations.ledger() + "/requirements/" + job + "/";
+    public static String getDirectory(TableLocations locations) {
+        return locations.ledger() + "/requirements/";
     }
 
     /** The name has the hash of the content, so a repetition stores the same object again. */
     String getLocation(TableLocations locations, String job) {
-        return getDirectory(locations, job)
+        return getDirectory(locations)
+                + (truncation == null ? "" : job + "/")
                 + Hashing.sha256().hashBytes(encodeJson()).toString().substring(0, 32) + ".json";
     }
 

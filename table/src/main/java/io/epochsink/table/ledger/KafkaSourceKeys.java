@@ -36,7 +36,7 @@ public final class KafkaSourceKeys {
                 .anyMatch(value -> value.asText().equals(topic));
     }
 
-    private static JsonNode parseOptions(SourceSpec source) {
+    static JsonNode parseOptions(SourceSpec source) {
         return JsonUtil.parse(source.getOptionsJson().isEmpty() ? "{}" : source.getOptionsJson(), node -> node);
     }
 }

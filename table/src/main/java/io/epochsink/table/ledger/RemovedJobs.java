@@ -1,6 +1,8 @@
 package io.epochsink.table.ledger;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import io.epochsink.table.metadata.JobWatermark;
 import io.epochsink.table.metadata.RegisteredJobs;
 import java.util.Collection;
@@ -16,11 +18,20 @@ public final class RemovedJobs {
     private final Set<String> currentUuids;
     private final List<JobRecord> removedRecords;
 
+    /** For a job UUID, the hashes of the jobs that were removed before it started. A restore can take its own registration away. */
+    private final SetMultimap<String, String> earlierHashesByUuid = HashMultimap.create();
+
     public RemovedJobs(TableMetadata table, Map<String, JobWatermark> watermarks, Collection<JobRecord> records) {
         registrationIndexes = RegisteredJobs.readIndexes(table);
         currentUuids = Set.copyOf(
                 Maps.transformValues(watermarks, JobWatermark::jobUuid).values());
         removedRecords = records.stream().filter(this::isRemoved).toList();
+        for (JobRecord record : records) {
+            if (registrationIndexes.applyAsInt(record.jobUuid()) < 0
+                    && record.event().removedJobs() != null) {
+                earlierHashesByUuid.putAll(record.jobUuid(), record.event().removedJobs());
+            }
+        }
     }
 
     public boolean isRemoved(JobRecord record) {
@@ -36,7 +47,9 @@ public final class RemovedJobs {
         return removedRecords.stream()
                 .filter(removed -> removed.job().equals(job.job())
                         ? removed.generation() > job.generation()
-                        : registrationIndexes.applyAsInt(removed.jobUuid()) > index)
+                        : registrationIndexes.applyAsInt(removed.jobUuid()) > index
+                                && !earlierHashesByUuid.containsEntry(
+                                        job.jobUuid(), RegisteredJobs.hashUuid(removed.jobUuid())))
                 .toList();
     }
 }

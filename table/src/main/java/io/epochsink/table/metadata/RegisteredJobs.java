@@ -44,11 +44,18 @@ public final class RegisteredJobs {
                 : Optional.empty();
     }
 
+    /** Returns the hashes of the jobs of {@code table} other than {@code currentUuids}, oldest first. */
+    public static List<String> listRemovedHashes(TableMetadata table, Collection<String> currentUuids) {
+        Set<String> hashes = new LinkedHashSet<>(readHashes(table));
+        currentUuids.forEach(jobUuid -> hashes.remove(hashUuid(jobUuid)));
+        return List.copyOf(hashes);
+    }
+
     private static List<String> readHashes(TableMetadata table) {
         return Splitter.on(',').omitEmptyStrings().splitToList(table.property(PROPERTY, ""));
     }
 
-    private static String hashUuid(String jobUuid) {
+    public static String hashUuid(String jobUuid) {
         return Hashing.crc32c().hashString(jobUuid, StandardCharsets.UTF_8).toString();
     }
 }

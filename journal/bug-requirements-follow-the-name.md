@@ -14,5 +14,5 @@ A first version noticed the update by `previous_input_epoch`. It was replaced, b
 
 **Tests.** In `ResubmissionTest`, the cases of `jobUnderAnotherName...`, `topicThatReturnsByAnUpdateStopsBelowALostTruncation` and `typeThatAColumnGotSinceTheBackupIsRequiredUnderTheDefaultPolicy` failed before the fix.
 
-**Cost.** Every job now lists one directory at its submission and after a node's start. A committer reads each object once for all its jobs. A table that keeps its first schema has none.
+**Cost.** Every job but a generator now lists one directory at its submission and after a node's start. A committer reads each object once for all its jobs. A table that keeps its first schema has none.
 An update of a job's source commits one empty snapshot. A failover without a restart is unchanged.

@@ -9,6 +9,9 @@
 **Fix.** Before a job's first round with a definition, its committer stores the keys that decide its values, with the number of records saved so far. A job that would continue below a change stops,
 and names the keys and the object. It cannot be given the right definition, because a job has no end offset. So the operator deletes the object, and corrects the rows.
 
+**The same cause.** The tester also started a coordinator on a disk from before an update. The job continued with its old unit, and saved 10 new rows in 1970. A job whose state lacks
+epochs of the table now stops if its keys are not the last stored ones. A first version would have stored them as another change (`restoredStateStopsAJobUntilItsUpdateIsRepeated`).
+
 | Option | Why not |
 |---|---|
 | A field of the job's replicated state, set by the update | It misses a change by deletion and submission. |
@@ -22,4 +25,4 @@ These were compared by reading.
 
 **Cost.** One listing and one upload before a job's first round and after such an update; a listing and a read after a node's start. Generators have none.
 
-**Limits.** Changes before the upgrade are unknown. A job under another name has its own definition. The count is that of the committed epochs, so a backup from between those and the epochs that were prepared at the update passes; a paused job has none.
+**Limits.** Changes before the upgrade are unknown. A job under another name has its own definition. Restored state passes if no epoch has followed the update. The count is that of the committed epochs, so a backup from between those and the epochs that were prepared at the update passes; a paused job has none.

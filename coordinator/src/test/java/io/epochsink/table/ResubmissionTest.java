@@ -289,6 +289,21 @@ class ResubmissionTest extends SimulatedTableTest {
     }
 
     @Test
+    void restoredStateStopsAJobUntilItsUpdateIsRepeated() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        JobState.Builder restored = submitJob(job).toBuilder().clearVerifiedTerm();
+        job.changeState(state -> state.getSpecBuilder().setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS));
+        assertThat(submitJob(job).getFailure()).isEmpty();
+        committer.commitEpoch(job);
+
+        assertThat(runJob(job, restored.build()).getFailure()).contains("other values of timestamp_unit");
+        assertThat(runJob(job, restored.setSpec(job.getState().getSpec()).build())
+                        .getFailure())
+                .isEmpty();
+    }
+
+    @Test
     void acceptedEpochsAreNoSavedInput() {
         TestJob second = replaceRolledBackJob(startKafkaJob("first"));
 

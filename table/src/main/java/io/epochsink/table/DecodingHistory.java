@@ -30,7 +30,7 @@ record DecodingHistory(JobRecordStore store, LoadedTable table, JobSpec spec, St
     private static final int MAX_LISTED_COUNT = 20;
 
     /** Returns why the job must not continue at {@code position}. Otherwise it stores the job's keys, if they have changed. */
-    Optional<String> checkAndStore(Checkpoint position) {
+    Optional<String> checkAndStore(Checkpoint position, boolean isStateOutdated) {
         String jobUuid = table.findWatermark(spec.getName()).orElseThrow().jobUuid();
         long recordCount = position.getTotalRowCount() + position.getTotalDeadLetterCount();
         SortedMap<String, JobDecoding> decodings = readDecodings();
@@ -59,13 +59,21 @@ record DecodingHistory(JobRecordStore store, LoadedTable table, JobSpec spec, St
                                     String.join("; ", Iterables.limit(lostChanges, MAX_LISTED_COUNT))));
         }
         SortedMap<String, String> keys = JobDecoding.listKeys(spec);
-        Optional<SortedMap<String, String>> previousKeys = decodings.values().stream()
-                .filter(stored -> stored.jobUuid().equals(jobUuid))
-                .max(Comparator.comparingLong(JobDecoding::sequence))
-                .map(JobDecoding::keys);
-        List<String> changedKeys =
-                previousKeys.map(previous -> listChangedKeys(previous, keys)).orElse(List.of());
-        if (previousKeys.isEmpty() || !changedKeys.isEmpty()) {
+        Optional<Map.Entry<String, JobDecoding>> last = decodings.entrySet().stream()
+                .filter(entry -> entry.getValue().jobUuid().equals(jobUuid))
+                .max(Comparator.comparingLong(entry -> entry.getValue().sequence()));
+        List<String> changedKeys = last.map(
+                        entry -> listChangedKeys(entry.getValue().keys(), keys))
+                .orElse(List.of());
+        if (isStateOutdated && !changedKeys.isEmpty()) {
+            return Optional.of(
+                    "Table %s has epochs that the coordinators' state lacks, as after a restore of their disks, and this job had other values of %s then (%s). Repeat the job's last update, and resume it"
+                            .formatted(
+                                    table.getName(),
+                                    String.join(", ", Iterables.limit(changedKeys, MAX_LISTED_COUNT)),
+                                    last.orElseThrow().getKey()));
+        }
+        if (last.isEmpty() || !changedKeys.isEmpty()) {
             storeDecoding(new JobDecoding(
                     jobUuid, spec.getTable(), catalogId, lastSequence + 1, recordCount, keys, changedKeys));
         }

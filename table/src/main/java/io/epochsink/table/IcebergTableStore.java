@@ -259,11 +259,12 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
-    public CompletableFuture<Optional<String>> checkDecoding(TableView view, JobSpec job, Checkpoint position) {
+    public CompletableFuture<Optional<String>> checkDecoding(
+            TableView view, JobSpec job, Checkpoint position, boolean isStateOutdated) {
         LoadedTable table = (LoadedTable) view;
         return calls.submitCall(
                 () -> new DecodingHistory(client.openJobRecords(table, calls), table, job, catalog.getId())
-                        .checkAndStore(position));
+                        .checkAndStore(position, isStateOutdated));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.table;
 
+import io.epochsink.coordinator.state.Jobs;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
@@ -9,7 +10,6 @@ import io.epochsink.table.api.JobRequirements;
 import io.epochsink.table.api.TableView;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * current is not checked.
  */
 final class RequirementCheck {
-    private static final Set<String> DECODED_SOURCE_TYPES = Set.of("kafka", "jsonl", "application");
-
     private final CommitContext context;
     private final CallSlot calls;
     private @Nullable JobRequirements requirements;
@@ -65,19 +63,21 @@ final class RequirementCheck {
         requirements.findError(view, job, position).ifPresent(error -> {
             throw new InvalidJobException(error);
         });
-        return checkDecoding(job.getSpec(), view, position);
+        return checkDecoding(job, view, position);
     }
 
-    private boolean checkDecoding(JobSpec spec, TableView view, JobPosition position) {
-        if (!DECODED_SOURCE_TYPES.contains(spec.getSource().getType())) {
-            return true;
-        }
+    private boolean checkDecoding(JobState job, TableView view, JobPosition position) {
+        JobSpec spec = job.getSpec();
         if (!Objects.equals(spec, decodingSpec)) {
             if (calls.isFree()) {
-                calls.startCall(context.store.checkDecoding(view, spec, position.checkpoint()), error -> {
-                    decodingError = error;
-                    decodingSpec = spec;
-                });
+                boolean isStateOutdated = job.getAdopted()
+                        && position.checkpoint().getEpoch()
+                                > Jobs.getLastPrepared(job).getEpoch();
+                calls.startCall(
+                        context.store.checkDecoding(view, spec, position.checkpoint(), isStateOutdated), error -> {
+                            decodingError = error;
+                            decodingSpec = spec;
+                        });
             }
             return false;
         }
@@ -92,7 +92,8 @@ final class RequirementCheck {
     }
 
     private boolean needsCheck(JobState job) {
-        return !job.getAdopted()
-                || !context.environment.isJobCurrent().test(job.getSpec().getName());
+        return !job.getSpec().getSource().getType().equals("generator")
+                && !(job.getAdopted()
+                        && context.environment.isJobCurrent().test(job.getSpec().getName()));
     }
 }

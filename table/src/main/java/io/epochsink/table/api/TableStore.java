@@ -90,8 +90,11 @@ public interface TableStore extends AutoCloseable {
     /**
      * Returns why {@code job} must not continue at {@code position}: it has saved later records under more than one definition.
      * Otherwise it stores that the job's definition applies from there. {@code view} has the job's watermark.
+     *
+     * @param isStateOutdated whether the table has epochs that the job's state lacks, so that {@code job} may lack an update too
      */
-    default CompletableFuture<Optional<String>> checkDecoding(TableView view, JobSpec job, Checkpoint position) {
+    default CompletableFuture<Optional<String>> checkDecoding(
+            TableView view, JobSpec job, Checkpoint position, boolean isStateOutdated) {
         return CompletableFuture.completedFuture(Optional.empty());
     }
 

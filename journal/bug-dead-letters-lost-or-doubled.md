@@ -18,7 +18,7 @@
 
 **A wrong guess.** The first fix doubled no row, but the audit then reported missing ones: the removed watermark's rows still counted as another client's. The publication now takes them back.
 
-**Still open.** A late rollback could copy the rows from the rolled-back snapshot, as 0.4.0 did; that was not built again. An undo of the rollback restores them. The expected failure is `DeadLetterCopiesTest.rolledBackDeadLettersReturnAfterTheDeletionOfTheirStagedFiles`. A row that was deleted with
+**Still open.** A late rollback could copy the rows from the rolled-back snapshot, as 0.4.0 did; that was [built later](bug-late-rollback-loses-dead-letters.md). A row that was deleted with
 copy-on-write returns with a republication, while its staged file exists.
 
 **Costs.** One catalog load in each term of a table without dead letters, and 60 bytes of metadata for each job with dead letters.

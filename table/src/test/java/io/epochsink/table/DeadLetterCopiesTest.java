@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.table.api.BuildResult;
@@ -204,9 +203,8 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
 
         publishParts(1);
 
-        KnownIssue.expectFailure(
-                "The dead-letter table is rolled back after the staged files have expired",
-                () -> assertThat(readEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L));
+        assertThat(readEpochs()).containsExactlyInAnyOrder(1L, 1L, 2L, 2L);
+        assertThat(fixture.auditTable()).isEmpty();
     }
 
     @Test

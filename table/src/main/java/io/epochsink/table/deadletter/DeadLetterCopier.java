@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.iceberg.StructLike;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -134,12 +136,23 @@ final class DeadLetterCopier {
                         .collect(Collectors.toCollection(TreeSet::new)));
         long previousRowCount = copier.getRowCount();
         Multiset<Long> rowCountsByEpoch = HashMultiset.create();
-        staged.forEachRow(unpublished, row -> {
+        Consumer<StructLike> copyIfMissing = row -> {
             rowCountsByEpoch.add(HeadRows.getValue(row, DeadLetterTable.SCHEMA, "epoch", Long.class));
             if (!headRows.removeRow(row)) {
                 copier.copyRow(row);
             }
-        });
+        };
+        staged.forEachRow(unpublished, copyIfMissing);
+        if (!selection.backlog().hasSupersededEpochs()) {
+            new RolledBackRows(storage, request.getBase(), job)
+                    .forEachRow(
+                            unpublished.stream()
+                                    .map(Epoch::getNumber)
+                                    .filter(epoch -> epoch <= selection.lastRolledBackEpoch()
+                                            && !rowCountsByEpoch.contains(epoch))
+                                    .collect(Collectors.toCollection(TreeSet::new)),
+                            copyIfMissing);
+        }
         rowCountsByEpoch.addAll(headRows.countRowsByEpoch());
         long lostRowCount = 0;
         for (Epoch epoch : unpublished) {

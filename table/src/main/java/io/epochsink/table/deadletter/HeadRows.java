@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.StructLike;
@@ -48,21 +49,34 @@ final class HeadRows {
         if (epochs.isEmpty()) {
             return;
         }
+        streamFiles(storage, request.getBase(), request.getBaseManifests(), job, epochs)
+                .forEach(file -> readRows(storage, request.getBase(), file, row -> addRow(row, job, epochs)));
+    }
+
+    /** Returns the data files of {@code manifests} that may have rows of {@code job} and {@code epochs}, which is not empty. */
+    static Stream<DataFile> streamFiles(
+            ObjectStorage storage,
+            LoadedTable table,
+            List<ManifestInfo> manifests,
+            String job,
+            SortedSet<Long> epochs) {
         InclusiveMetricsEvaluator fileFilter = new InclusiveMetricsEvaluator(
                 DeadLetterTable.SCHEMA,
                 Expressions.and(
                         Expressions.equal("job", job),
                         Expressions.greaterThanOrEqual("epoch", epochs.first()),
                         Expressions.lessThanOrEqual("epoch", epochs.last())));
-        for (ManifestInfo manifest : request.getBaseManifests()) {
-            if (!manifest.getHoldsDeleteFiles()) {
-                VerifiedManifest.download(manifest, new ObjectStorageFileIO(storage))
-                        .readDataFiles(request.getBase().getMetadata().specsById(), List.of("*"))
-                        .stream()
-                        .filter(fileFilter::eval)
-                        .forEach(file -> readRows(storage, request.getBase(), file, row -> addRow(row, job, epochs)));
-            }
-        }
+        return manifests.stream()
+                .filter(manifest -> !manifest.getHoldsDeleteFiles())
+                .flatMap(manifest -> VerifiedManifest.download(manifest, new ObjectStorageFileIO(storage))
+                        .readDataFiles(table.getMetadata().specsById(), List.of("*"))
+                        .stream())
+                .filter(fileFilter::eval);
+    }
+
+    static boolean isOfEpochs(StructLike row, Schema schema, String job, SortedSet<Long> epochs) {
+        Long epoch = getValue(row, schema, "epoch", Long.class);
+        return job.equals(getValue(row, schema, "job", String.class)) && epoch != null && epochs.contains(epoch);
     }
 
     /** Removes one row that equals {@code stagedRow}, and returns whether there was one. */
@@ -83,8 +97,7 @@ final class HeadRows {
     }
 
     private void addRow(StructLike row, String job, SortedSet<Long> epochs) {
-        Long epoch = getValue(row, KEY_SCHEMA, "epoch", Long.class);
-        if (job.equals(getValue(row, KEY_SCHEMA, "job", String.class)) && epoch != null && epochs.contains(epoch)) {
+        if (isOfEpochs(row, KEY_SCHEMA, job, epochs)) {
             keys.add(computeKey(row, KEY_SCHEMA));
         }
     }

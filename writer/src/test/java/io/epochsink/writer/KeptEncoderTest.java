@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.io.Resources;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.ReplacedFieldNames;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.writer.log.LogSpiller;
@@ -75,6 +76,16 @@ class KeptEncoderTest {
         SliceWriter slice = assignSlice(createLayout("table-1", "grams", "discount"));
 
         assertThatIllegalArgumentException().isThrownBy(() -> slice.tryAppend(0, stored));
+    }
+
+    @Test
+    void rowOfRelease4IsRefusedByARestoredTableThatReusedItsFieldIds() throws IOException {
+        Payload stored = Payload.ofRow(readStoredRow("0.4.0"));
+        SliceWriter slice = assignSlice(createLayout("table-1", "grams", "discount"));
+
+        KnownIssue.expectFailure(
+                "After a restore of the catalog, a new column gets the field id",
+                () -> assertThatIllegalArgumentException().isThrownBy(() -> slice.tryAppend(0, stored)));
     }
 
     @ParameterizedTest

@@ -287,6 +287,22 @@ class VoteGateTest {
         assertThat(bootstrapGate.getBlockedBy()).contains("node d");
     }
 
+    /** The voters d and e have the log, and are unreachable. The founders receive the same as at the cluster's first start. */
+    @Test
+    void emptyFoundersOfAGrownClusterFormNoNewOne() {
+        VoteGate bootstrapGate = new VoteGate(true, Set.copyOf(THREE));
+        for (String id : List.of("b", "c")) {
+            bootstrapGate.recordReply(
+                    createStatus(id, THREE, 0, 0, 0).setGateOpen(false).build());
+        }
+
+        bootstrapGate.updatePhase(createStatus("a", THREE, 0, 0, 0).build());
+
+        KnownIssue.expectFailure(
+                "All founders of a grown cluster",
+                () -> assertThat(bootstrapGate.isOpen()).isFalse());
+    }
+
     @Test
     void discardedReplyDoesNotCount() {
         gate.recordReply(createStatus("b", THREE, 1, 1, 1).build());

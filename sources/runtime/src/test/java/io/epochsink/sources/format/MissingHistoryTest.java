@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -366,6 +367,24 @@ class MissingHistoryTest extends RegistryTest {
 
         assertThat(job.addJob("other", createSource("avro", Map.of())).listRows(micros))
                 .containsExactly(Map.of("sent", 1000L));
+    }
+
+    /** The deleted job had mapped its field to the integer column, and has stored the same as in the previous test. */
+    @Test
+    void unitOfAMappedFieldOfAnEarlierReleaseAppliesToItsIntegerColumn() throws IOException {
+        FormatFixture job = createJob("avro", Map.of(), "event_time timestamptz", "sent long");
+        setEarlierIdentities(job, "'Parcel':[[0,'at',null,'1/1000 s']]");
+        subject = "other-value";
+        byte[] micros = registerAvro(MILLIS.replace("'at'", "'sent'").replace("millis", "micros"))
+                .encodeRecord("{'sent': 1000}");
+
+        List<Object> rows = job.addJob("other", createSource("avro", Map.of()))
+                .stageValues(micros)
+                .rows();
+
+        KnownIssue.expectFailure(
+                "Under release 0.3.0, only a mapping filled",
+                () -> assertThat(rows).isEmpty());
     }
 
     /** Release 0.3.0 stored no column ids. */

@@ -11,6 +11,8 @@ If its contact returns, it ends their terms, as after an internal error.
 
 **A first version** closed them after 10 s without contact, whatever the reason. It was replaced before it was merged: every committer would have lost its rewrites in a loss of the quorum, and the removed node ran for five times as long.
 
+**A wrong guess.** The second version asked for a peer with two-way contact, which a removed node lacks. Its unit test passed, and on real processes the node still sent 34 commits.
+
 **Tests.** `ExcludedNodeTest` uses the new method, so it cannot run on the earlier code. The testers' two cases failed before the fix, and pass.
 
 **Cost.** None while the node is in contact.

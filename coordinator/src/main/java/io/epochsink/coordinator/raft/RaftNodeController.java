@@ -164,7 +164,8 @@ final class RaftNodeController {
         detector.advanceClock(elapsed, status, state);
         checkDisks(status);
         inContact = status.getGateOpen() && detector.isInContact() && !policy.isReplaceableForStalledDisk();
-        isLeaderKnownToPeer = detector.isLeaderKnownToPeer();
+        // No peer sends requests to a removed node, so only its own probes show the leader.
+        isLeaderKnownToPeer = detector.isLeaderKnownToPeer() || detector.isLeaderReported();
         prober.sendProbes(status);
         if (prober.isDiscoveryComplete()) {
             local.getGate().recordExpiredNodes(state.getExpiredNodesMap().keySet());

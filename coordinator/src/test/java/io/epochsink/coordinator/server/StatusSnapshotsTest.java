@@ -40,7 +40,8 @@ class StatusSnapshotsTest {
                                 new TestJob(),
                                 NodeSettings.DEFAULTS,
                                 NodeObserver.NONE)),
-                () -> true);
+                () -> true,
+                () -> false);
         ClusterState.Builder state = ClusterTransitions.INITIAL_STATE.toBuilder();
         for (int index = 0; index < JOB_COUNT; index++) {
             JobState.Builder job = JobState.newBuilder()

@@ -92,8 +92,13 @@ class UndoneDeadLetterRollbackTest extends RewritableTableTest {
         long originalId = publishEpochs(job, 1);
         fixture.storage.deleteObjects(
                 fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()));
+        // With its manifest list, the rolled-back snapshot would supply the rows.
+        String listLocation = fixture.loadDeadLetterTable().snapshot(originalId).manifestListLocation();
+        byte[] listContent = fixture.storage.getObject(listLocation);
         setHead(targetId);
+        fixture.storage.deleteObjects(List.of(listLocation));
         publishEpochs(job, 0);
+        fixture.storage.putObject(listLocation, listContent);
         assertThat(fixture.auditTable()).get().asString().contains("received 2 rows");
 
         setHead(originalId);

@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
 - [Where the fleet's time goes in 0.6.0](fleet-time.md)
+- [Known issues that stored data cannot decide](undecidable-histories.md)
 - [A thousand jobs on a pool](thousand-jobs-on-a-pool.md)
 - [The runs behind the figures of 0.6.0](release-0.6.0-runs.md)
 - [Tests that had become less strict](weakened-tests.md)
@@ -538,3 +539,18 @@ Each entry records one design decision: the problem, the options with their figu
 - [Status had wrong figures for dead letters and rolled-back rows](bug-status-of-dead-letters-and-rollbacks.md)
 - [Rows under a large equality delete, or one with a dropped key column, were never purged](bug-unpurged-equality-deletes.md)
 - [260 jobs with 1,000 columns disabled the list of jobs](bug-wide-jobs-disable-the-list.md)
+- [Copies of ledger entries hid an abandoned branch](bug-copies-hide-abandoned-branch.md)
+- [The unreadable objects of a deleted job stopped the other jobs of its table](bug-deleted-job-stalls-table.md)
+- [An earlier job hid the records of a lost one](bug-earlier-removed-job-covers-lost-job.md)
+- [A hung replay or retirement stopped the other jobs of its table](bug-hung-change-stalls-table.md)
+- [A confirmation and a registration took effect too late](bug-late-confirmation-and-registration.md)
+- [A late rollback lost dead letters that storage still had](bug-late-rollback-loses-dead-letters.md)
+- [One job's dead letters stopped those of the others, or the whole table](bug-one-job-stops-dead-letters.md)
+- [Two permanent refusals counted as outages](bug-refusals-count-as-outages.md)
+- [A removed node kept committing](bug-removed-node-keeps-committing.md)
+- [A restore was checked only for one name and one policy](bug-requirements-follow-the-name.md)
+- [The steps after a restore changed saved values](bug-restore-changes-decoded-values.md)
+- [A resumed job stopped again for its old reason, or waited for 30 s](bug-resumed-job-stops-again.md)
+- [A retried PyIceberg commit on Nessie counted as a rollback](bug-retried-overwrite-counts-as-rollback.md)
+- [A paused job kept its pool from replacing lost writers](bug-stopped-job-blocks-pool.md)
+- [A leader with another catalog completed no pending command](bug-unregistered-leader-completes-no-command.md)

@@ -1,4 +1,13 @@
-# The removal of a saved file stopped its job
+# The removal of a saved file stops its job
+
+**Open.** Commit 7957e92b built the fix below, and it was reverted, because its new bugs were worse than a stop. A tester (a model) showed the first two on real processes, and CI the last:
+
+- After a restore of the catalog, the rows of a file that had arrived and been archived since the backup were missing, and the job ran on.
+- Removals froze the saved-through time for as long as the cleaner's age limit.
+- By reading: a removed file that was copied back slowly under another name was saved twice, and a pool moved exactly the files that had just been deleted, which stopped the job.
+- The held descriptor kept other programs from getting a lease on the file.
+
+`RemovedFileTest` is now the expected failure. The rest describes that attempt.
 
 **Found by** a model's trial of release 0.5.0 as a new user. Its manual stated the stop. A spool directory could never be cleaned.
 

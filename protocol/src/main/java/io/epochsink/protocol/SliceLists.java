@@ -2,28 +2,11 @@ package io.epochsink.protocol;
 
 import com.google.protobuf.CodedOutputStream;
 import io.epochsink.protocol.v1.Slice;
-import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** The limits of a job's list of discovered slices. Continuing without some slices would omit their records silently. */
 public final class SliceLists {
     private SliceLists() {}
-
-    /** Returns whether {@code slices} start with {@code earlierSlices}, apart from the removals that were recorded since. */
-    public static boolean startsWith(List<Slice> slices, List<Slice> earlierSlices) {
-        return earlierSlices.size() <= slices.size()
-                && IntStream.range(0, earlierSlices.size()).allMatch(index -> {
-                    Slice slice = slices.get(index);
-                    Slice earlier = earlierSlices.get(index);
-                    return slice.equals(
-                            slice.hasRemoval()
-                                    ? earlier.toBuilder()
-                                            .setRemoval(slice.getRemoval())
-                                            .build()
-                                    : earlier);
-                });
-    }
 
     /** Returns why a job with {@code slices} must stop, if it must. */
     public static Optional<String> findExceededLimit(Iterable<Slice> slices) {

@@ -5,7 +5,6 @@ import static io.epochsink.coordinator.state.RejectedRecordException.require;
 import com.google.common.collect.Iterables;
 import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AdoptWatermark;
-import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.AssignRound;
 import io.epochsink.protocol.v1.ChangeLayout;
 import io.epochsink.protocol.v1.Checkpoint;
@@ -77,7 +76,7 @@ final class JobTransitions {
             case PREPARE_EPOCH -> prepareEpoch(job, record.getRound(), record.getPrepareEpoch());
             case APPEND_SLICES ->
                 appendSlices(
-                        changeKnownSlices(job, record.getAppendSlices()).toBuilder()
+                        changeIdentities(job, record.getAppendSlices().getIdentityChangesList()).toBuilder()
                                 .putAllFirstLinesHashes(record.getAppendSlices().getFirstLinesHashesMap())
                                 .build(),
                         record.getAppendSlices().getSlicesList());
@@ -155,9 +154,9 @@ final class JobTransitions {
         return next.build();
     }
 
-    private static JobState changeKnownSlices(JobState job, AppendSlices record) {
+    private static JobState changeIdentities(JobState job, List<IdentityChange> changes) {
         Map<String, IdentityChange> changesByName = new HashMap<>();
-        record.getIdentityChangesList().forEach(change -> changesByName.put(change.getSliceName(), change));
+        changes.forEach(change -> changesByName.put(change.getSliceName(), change));
         List<Slice> slices = job.getSlicesList().stream()
                 .map(slice -> {
                     IdentityChange change = changesByName.get(slice.getName());
@@ -167,11 +166,6 @@ final class JobTransitions {
                                     .build()
                             : slice;
                 })
-                .map(slice -> record.containsFileRemovals(slice.getName())
-                        ? slice.toBuilder()
-                                .setRemoval(record.getFileRemovalsOrThrow(slice.getName()))
-                                .build()
-                        : slice)
                 .toList();
         return slices.equals(job.getSlicesList())
                 ? job
@@ -266,7 +260,9 @@ final class JobTransitions {
                     job.getPreviousInputEpoch(), adoption.getCheckpoint().getEpoch()));
         }
         // Slices discovered since the watermark keep their start offsets, which the source may no longer have.
-        if (!SliceLists.startsWith(job.getSlicesList(), adoption.getSlicesList())) {
+        int sliceCount = adoption.getSlicesCount();
+        if (sliceCount > job.getSlicesCount()
+                || !job.getSlicesList().subList(0, sliceCount).equals(adoption.getSlicesList())) {
             next.clearFirstLinesHashes().clearSlices().addAllSlices(adoption.getSlicesList());
         }
         // A hash that the state has kept is at least as recent as the ledger's.

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import io.epochsink.coordinator.table.plan.CallSlot;
-import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AdoptWatermark;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.JobState;
@@ -18,6 +17,7 @@ import io.epochsink.table.api.JobSourceTime;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -279,7 +279,8 @@ final class Adoption {
         List<Slice> emptySlices = position.withEmptyRanges().slices();
         // Other start offsets than those of the state would discard the slices that were discovered since the
         // watermark.
-        boolean keepsLedgerSlices = job.getAdopted() && !SliceLists.startsWith(job.getSlicesList(), emptySlices);
+        boolean keepsLedgerSlices =
+                job.getAdopted() && Collections.indexOfSubList(job.getSlicesList(), emptySlices) != 0;
         return keepsLedgerSlices ? position.slices() : emptySlices;
     }
 

@@ -8,7 +8,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.CoordinatorMessage;
-import io.epochsink.protocol.v1.FileRemoval;
 import io.epochsink.protocol.v1.IdentityChange;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.RefusalCode;
@@ -196,31 +195,6 @@ class JobCoordinatorTest {
 
         assertThat(job.first.received).filteredOn(CoordinatorMessage::hasAlign).hasSize(8);
         assertThat(job.getJob().getSlicesList()).extracting(Slice::getName).contains("new");
-    }
-
-    /** Otherwise a stream of deletions would end each round before its first epoch. */
-    @Test
-    void removalOfAFileWaitsUntilTheOpenEpochIsPrepared() {
-        job.setStateVersion(6);
-        job.clearFixedSliceCount();
-        job.changeJob(state -> List.of("a", "b", "c", "d")
-                .forEach(name -> state.addSlicesBuilder().setName(name)));
-        FileRemoval removal =
-                FileRemoval.newBuilder().setEndOffset(5).addLineHashes(7).build();
-        job.first.sendMessage(WriterMessage.newBuilder()
-                .setAddSlices(
-                        AddSlices.newBuilder().putFileRemovals("a", removal).putFileRemovals("unknown", removal))
-                .build());
-        job.first.sendReport(job.first.createReport());
-        assertThat(job.getJob().getSlicesList()).noneMatch(Slice::hasRemoval);
-
-        job.second.sendReport(job.second.createReport());
-
-        assertThat(job.getJob().getPreparedList()).hasSize(1);
-        assertThat(job.getJob().getSlicesList())
-                .filteredOn(Slice::hasRemoval)
-                .containsExactly(
-                        Slice.newBuilder().setName("a").setRemoval(removal).build());
     }
 
     @Test

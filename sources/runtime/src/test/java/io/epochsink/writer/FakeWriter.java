@@ -161,14 +161,6 @@ public final class FakeWriter implements Writer {
 
     @Override
     public void addListedSlices(AddSlices listing) {
-        if (listing.getFileRemovalsCount() > 0) {
-            addedSlices.replaceAll(slice -> listing.containsFileRemovals(slice.getName())
-                    ? slice.toBuilder()
-                            .setRemoval(listing.getFileRemovalsOrThrow(slice.getName()))
-                            .build()
-                    : slice);
-            return;
-        }
         synchronized (listings) {
             addSlices(listing.getSlicesList());
             firstLinesHashes.putAll(listing.getFirstLinesHashesMap());

@@ -270,18 +270,12 @@ public final class EpochWriter {
         }
         epoch.reports().forEach(report -> entry.addOwners(toOwner(report, checkpoint)));
         for (Slice slice : job.getSlicesList()) {
-            LedgerSlice.Builder stored = LedgerSlice.newBuilder()
+            entry.addSlices(LedgerSlice.newBuilder()
                     .setName(slice.getName())
                     .setIdentity(slice.getIdentity())
                     .setStartOffset(slice.getStartOffset())
                     .setStartFingerprint(slice.getStartFingerprint())
-                    .setFirstLinesHash(job.getFirstLinesHashesOrDefault(entry.getSlicesCount(), 0));
-            if (slice.hasRemoval()) {
-                stored.getRemovalBuilder()
-                        .setEndOffset(slice.getRemoval().getEndOffset())
-                        .addAllLineHashes(slice.getRemoval().getLineHashesList());
-            }
-            entry.addSlices(stored);
+                    .setFirstLinesHash(job.getFirstLinesHashesOrDefault(entry.getSlicesCount(), 0)));
         }
         return entry;
     }

@@ -14,7 +14,6 @@ import io.epochsink.table.v1.EntryReference;
 import io.epochsink.table.v1.LedgerCompleteness;
 import io.epochsink.table.v1.LedgerEntry;
 import io.epochsink.table.v1.LedgerOwner;
-import io.epochsink.table.v1.LedgerSlice;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -56,24 +55,16 @@ public final class PositionReader {
         }
     }
 
-    private static Slice toSlice(LedgerSlice stored) {
-        Slice.Builder slice = Slice.newBuilder()
-                .setName(stored.getName())
-                .setIdentity(stored.getIdentity())
-                .setStartOffset(stored.getStartOffset())
-                .setStartFingerprint(stored.getStartFingerprint());
-        if (stored.hasRemoval()) {
-            slice.getRemovalBuilder()
-                    .setEndOffset(stored.getRemoval().getEndOffset())
-                    .addAllLineHashes(stored.getRemoval().getLineHashesList());
-        }
-        return slice.build();
-    }
-
     /** Returns the position after {@code entry}, whose digest is {@code digest}. */
     public static JobPosition toPosition(LedgerEntry entry, ByteString digest) {
-        List<Slice> slices =
-                entry.getSlicesList().stream().map(PositionReader::toSlice).toList();
+        List<Slice> slices = entry.getSlicesList().stream()
+                .map(slice -> Slice.newBuilder()
+                        .setName(slice.getName())
+                        .setIdentity(slice.getIdentity())
+                        .setStartOffset(slice.getStartOffset())
+                        .setStartFingerprint(slice.getStartFingerprint())
+                        .build())
+                .toList();
         Map<Integer, Long> firstLinesHashes = new TreeMap<>();
         for (int index = 0; index < slices.size(); index++) {
             long hash = entry.getSlices(index).getFirstLinesHash();

@@ -11,7 +11,6 @@ import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.AddSlices;
 import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.CoordinatorRecord;
-import io.epochsink.protocol.v1.FileRemoval;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
@@ -24,12 +23,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 
-/** The slices and removals of files that writers have named and that the replicated state lacks. Recording them ends the round. */
+/** The slices that writers have named and that the replicated state lacks. Recording them ends the round. */
 public final class DiscoveredSlices {
     private static final int MAX_PATH_LENGTH = 4_096;
-    private static final int MAX_REMOVAL_BYTES = 64;
 
     public final SiblingJobs siblingJobs;
     private final JobContext context;
@@ -40,7 +37,6 @@ public final class DiscoveredSlices {
     private final Map<String, String> linkTargets = new HashMap<>();
     private final FileDetails fileDetails = new FileDetails(filePrefixes, decompressedPrefixes, linkTargets);
     private final Map<String, Long> firstLinesHashes = new HashMap<>();
-    private final Map<String, FileRemoval> removalsByName = new HashMap<>();
     /** The number of the job's slices with which the writer has compared the pending ones, if it has named it. */
     private OptionalInt knownSliceCount = OptionalInt.empty();
 
@@ -68,14 +64,6 @@ public final class DiscoveredSlices {
     }
 
     public void addSlices(AddSlices message) {
-        message.getFileRemovalsMap().forEach((name, removal) -> {
-            if (context.getStateVersion() >= 6
-                    && removalsByName.size() <= Limits.MAX_SLICES_PER_JOB
-                    && name.length() <= Limits.MAX_TEXT_LENGTH
-                    && removal.getSerializedSize() <= MAX_REMOVAL_BYTES) {
-                removalsByName.put(name, removal);
-            }
-        });
         if (message.hasSource()
                 && !message.getSource().equals(context.getJob().getSpec().getSource())) {
             // An update has replaced the options that selected these slices and their start offsets.
@@ -119,16 +107,15 @@ public final class DiscoveredSlices {
             linkTargets.keySet().retainAll(slicesByName.keySet());
             firstLinesHashes.keySet().retainAll(slicesByName.keySet());
         }
-        dropRecordedRemovals();
         if (slicesByName.isEmpty()) {
-            return proposeRemovals(round);
+            return false;
         }
         Optional<SortedMap<String, JobPosition>> deletedJobs =
                 RepeatedInput.hasComparableSlices(context.getJob().getSpec())
                         ? siblingJobs.pollDeletedJobs()
                         : Optional.of(Collections.emptySortedMap());
         if (!lostOffsets.pollLedger(slicesByName.values()) || deletedJobs.isEmpty()) {
-            return proposeRemovals(round);
+            return false;
         }
         CoordinatorRecord.Builder record = CoordinatorRecord.newBuilder();
         SliceLists.findExceededLimit(Iterables.concat(context.getJob().getSlicesList(), slicesByName.values()))
@@ -137,29 +124,6 @@ public final class DiscoveredSlices {
                 .ifPresentOrElse(record::setFailJob, () -> record.setAppendSlices(createAppendSlices()));
         context.proposeRecord(round, record);
         return true;
-    }
-
-    private boolean proposeRemovals(RoundId round) {
-        if (removalsByName.isEmpty()) {
-            return false;
-        }
-        context.proposeRecord(
-                round,
-                CoordinatorRecord.newBuilder()
-                        .setAppendSlices(AppendSlices.newBuilder().putAllFileRemovals(removalsByName)));
-        return true;
-    }
-
-    private void dropRecordedRemovals() {
-        if (!removalsByName.isEmpty()) {
-            removalsByName
-                    .keySet()
-                    .retainAll(context.getJob().getSlicesList().stream()
-                            .filter(slice -> !slice.getRemoval()
-                                    .equals(removalsByName.getOrDefault(slice.getName(), slice.getRemoval())))
-                            .map(Slice::getName)
-                            .collect(Collectors.toSet()));
-        }
     }
 
     public void clearSlices() {
@@ -201,7 +165,7 @@ public final class DiscoveredSlices {
 
     /** A file is recorded with its hash, because one without a hash is exempt from the comparison in {@link FirstLinesHashes}. */
     private AppendSlices.Builder createAppendSlices() {
-        AppendSlices.Builder record = AppendSlices.newBuilder().putAllFileRemovals(removalsByName);
+        AppendSlices.Builder record = AppendSlices.newBuilder();
         slicesByName.forEach((name, slice) -> {
             if (context.getStateVersion() >= 4
                     && (filePrefixes.containsKey(name) || firstLinesHashes.containsKey(name))) {

@@ -14,7 +14,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ import java.util.zip.ZipException;
 final class ContentIndex {
     private static final int HEAD_BYTES = 256;
     private static final int CHUNK_BYTES = 64 << 10;
-    static final int MAX_FIRST_LINES_BYTES = 1 << 20;
+    private static final int MAX_FIRST_LINES_BYTES = 1 << 20;
     private static final Pattern BLANK_CONTENT = Pattern.compile("\\x{FEFF}?[ \\t\\r\\n]*");
     /** What file managers and operators add to the name of a copy. */
     private static final Pattern BACKUP_MARK = Pattern.compile("(?i)^(copy of |(copy|bak|backup|old|orig)[._-])"
@@ -86,7 +85,7 @@ final class ContentIndex {
         // An iterator removes an entry without comparing it.
         for (Iterator<Entry> entries = pathsByContent.keySet().iterator(); entries.hasNext(); ) {
             Entry entry = entries.next();
-            if (!paths.contains(entry.path) || !isUnchanged(entry)) {
+            if (!paths.contains(entry.path) || !entry.version.equals(FileVersion.readVersion(entry.path))) {
                 entries.remove();
                 indexedPaths.remove(entry.path);
                 HashCode firstLines = firstLinesByPath.remove(entry.path);
@@ -220,21 +219,6 @@ final class ContentIndex {
         }
     }
 
-    /** Returns whether the file's content reaches the limit at which its first lines are cut for a hash. */
-    static boolean exceedsFirstLinesLimit(Path path) throws IOException {
-        try (InputStream content = FileBytes.openContent(path)) {
-            return readChunk(content, MAX_FIRST_LINES_BYTES - 1, 1).length > 0;
-        }
-    }
-
-    private static boolean isUnchanged(Entry entry) throws IOException {
-        try {
-            return entry.version.equals(FileVersion.readVersion(entry.path));
-        } catch (NoSuchFileException e) {
-            return false;
-        }
-    }
-
     private static boolean isBlankContent(byte[] head) {
         return head.length < HEAD_BYTES
                 && BLANK_CONTENT.matcher(new String(head, UTF_8)).matches();
@@ -270,7 +254,7 @@ final class ContentIndex {
     }
 
     /** The content ends where a gzip file is incomplete or invalid. Its follower reports that. */
-    static byte[] readChunk(InputStream content, long skippedBytes, int maxLength) throws IOException {
+    private static byte[] readChunk(InputStream content, long skippedBytes, int maxLength) throws IOException {
         byte[] bytes = new byte[maxLength];
         int length = 0;
         try {

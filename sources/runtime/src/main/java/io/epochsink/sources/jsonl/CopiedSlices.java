@@ -8,9 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 
 /**
  * Finds the slices of a job whose file is a copy of an earlier slice's. A rotated copy becomes a slice if it is listed
@@ -24,11 +22,11 @@ final class CopiedSlices {
     private final IndexCache indexCache;
     private final Map<Path, Path> originalsByCopy = new HashMap<>();
     private final AtomicLong generations = new AtomicLong(1);
-    private volatile Listing listing = new Listing(1, List.of(), List.of());
+    private volatile Listing listing = new Listing(1, List.of());
     private long comparedGeneration;
 
     /** The slices of one assignment. Each has a new, positive {@code generation}, so that files are compared again after each round. */
-    private record Listing(long generation, List<Slice> slices, List<Slice> removedSlices) {}
+    private record Listing(long generation, List<Slice> slices) {}
 
     CopiedSlices(Path directory, IndexCache indexCache) {
         this.indexCache = indexCache;
@@ -36,10 +34,7 @@ final class CopiedSlices {
     }
 
     void setSlices(List<Slice> slices) {
-        listing = new Listing(
-                generations.incrementAndGet(),
-                slices,
-                slices.stream().filter(RemovedFiles::isRemoved).toList());
+        listing = new Listing(generations.incrementAndGet(), slices);
     }
 
     long getGeneration() {
@@ -49,10 +44,6 @@ final class CopiedSlices {
     /** The first call after {@link #setSlices} reads the files that have changed, as does one with {@code isChanged}. */
     synchronized Optional<Copy> findCopy(Path path, boolean isChanged) throws IOException {
         Listing current = listing;
-        Optional<Copy> copyOfRemovedFile = RemovedFiles.findOriginal(path, current.removedSlices);
-        if (copyOfRemovedFile.isPresent()) {
-            return copyOfRemovedFile;
-        }
         boolean isOutdated = isChanged || current.generation != comparedGeneration;
         if (!isOutdated && !originalsByCopy.containsKey(path)) {
             return Optional.empty();
@@ -72,8 +63,7 @@ final class CopiedSlices {
     }
 
     private void compareFiles(List<Slice> slices, ContentIndex index) throws IOException {
-        // The follower of a missing file records its removal or stops the job, as does that of one outside the
-        // directory.
+        // The follower of a missing file, or of one outside the directory, stops the job.
         List<Path> paths = slices.stream()
                 .map(slice -> directory.resolve(slice.getName()).normalize())
                 .filter(path -> directory.equals(path.getParent()) && Files.isRegularFile(path))
@@ -81,14 +71,7 @@ final class CopiedSlices {
         Map<Path, Integer> indexesByPath = new HashMap<>();
         paths.forEach(path -> indexesByPath.put(path, indexesByPath.size()));
         index.retainUnchanged(indexesByPath.keySet());
-        // A copy stays unread until the removal of its original is recorded.
-        Set<Path> removedPaths = slices.stream()
-                .filter(RemovedFiles::isRemoved)
-                .map(slice -> directory.resolve(slice.getName()))
-                .collect(Collectors.toSet());
-        originalsByCopy
-                .values()
-                .removeIf(original -> indexesByPath.containsKey(original) || removedPaths.contains(original));
+        originalsByCopy.clear();
         for (Path path : paths) {
             index.addIfDistinct(path).ifPresent(other -> {
                 if (indexesByPath.getOrDefault(other, 0) < indexesByPath.getOrDefault(path, 0)) {

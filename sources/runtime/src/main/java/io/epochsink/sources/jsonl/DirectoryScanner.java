@@ -1,7 +1,6 @@
 package io.epochsink.sources.jsonl;
 
 import com.google.protobuf.ByteString;
-import io.epochsink.protocol.SliceLists;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.sources.options.JsonlOptions;
 import io.epochsink.sources.spi.GracePeriod;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -87,7 +87,7 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
 
     @Override
     public Scan scanSlices(List<Slice> jobSlices) {
-        if (!SliceLists.startsWith(jobSlices, previousSlices)) {
+        if (Collections.indexOfSubList(jobSlices, previousSlices) != 0) {
             // A slice has a new identity, so its indexed content is obsolete.
             sourceFiles.indexCache.removeIndex(this);
         }
@@ -115,15 +115,9 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         sourceFiles.checkLocation(directory);
         Set<String> knownNames = jobSlices.stream().map(Slice::getName).collect(Collectors.toSet());
         Map<String, Path> pathsByName = listFiles(knownNames);
-        List<Slice> presentSlices = new ArrayList<>();
-        List<Slice> missingSlices = new ArrayList<>();
-        for (Slice slice : jobSlices) {
-            if (pathsByName.containsKey(slice.getName())) {
-                presentSlices.add(slice);
-            } else if (!tryAddMissingSlice(slice, missingSlices)) {
-                // A renamed file would be read twice. Its follower records its removal, or stops the job.
-                return Scan.FAILED;
-            }
+        if (!pathsByName.keySet().containsAll(knownNames)) {
+            // A renamed file would be read twice. The follower of the missing file stops the job.
+            return Scan.FAILED;
         }
         List<Path> skippedPaths = new ArrayList<>();
         List<Path> newPaths = listNewFiles(pathsByName, knownNames, skippedPaths);
@@ -135,10 +129,9 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             return new Scan(List.of(), Map.of(), skipError.isEmpty());
         }
         try (IndexCache.Lease lease = sourceFiles.indexCache.leaseIndex(this, pathsByName.size())) {
-            indexKnownFiles(presentSlices, pathsByName, missingSlices, lease.index);
-            Scan scan = compareNewFiles(newPaths, pathsByName, knownNames, missingSlices, skipError, lease.index);
+            Scan scan = compareNewFiles(newPaths, pathsByName, knownNames, skipError, lease.index);
             List<Slice> newSlices = scan.newSlices();
-            if (!newSlices.isEmpty() && !haveTheirIdentities(presentSlices, pathsByName, newSlices)) {
+            if (!newSlices.isEmpty() && !haveTheirIdentities(jobSlices, pathsByName, newSlices)) {
                 lastError = Optional.of("New files such as " + newSlices.get(0).getName()
                         + " are not read while a file of the job has lost its first bytes, as after a rotation");
                 return Scan.FAILED;
@@ -148,37 +141,10 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         }
     }
 
-    /** Returns false if nothing is known by which a copy of the slice's file could be recognized. */
-    private boolean tryAddMissingSlice(Slice slice, List<Slice> missingSlices) {
-        Optional<Slice> missing = firstLinesReporter.describeMissingFile(slice);
-        missing.ifPresent(missingSlices::add);
-        return missing.isPresent();
-    }
-
-    /** Adds the files that were removed after the listing to {@code missingSlices}. */
-    private void indexKnownFiles(
-            List<Slice> slices, Map<String, Path> pathsByName, List<Slice> missingSlices, ContentIndex contentIndex)
-            throws IOException {
-        contentIndex.retainUnchanged(slices.stream()
-                .map(slice -> Objects.requireNonNull(pathsByName.get(slice.getName())))
-                .collect(Collectors.toSet()));
-        for (Slice slice : slices) {
-            Path path = Objects.requireNonNull(pathsByName.get(slice.getName()));
-            try {
-                contentIndex.addIfDistinct(path);
-            } catch (NoSuchFileException e) {
-                if (Files.exists(path, LinkOption.NOFOLLOW_LINKS) || !tryAddMissingSlice(slice, missingSlices)) {
-                    throw e;
-                }
-            }
-        }
-    }
-
     private Scan compareNewFiles(
             List<Path> newPaths,
             Map<String, Path> pathsByName,
             Set<String> knownNames,
-            List<Slice> missingSlices,
             Optional<String> skipError,
             ContentIndex contentIndex)
             throws IOException {
@@ -191,6 +157,13 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
         Optional<String> error = skipError;
         boolean hasOmittedLines = error.isPresent();
         long prefixBytes = 0;
+        Set<Path> knownPaths = knownNames.stream()
+                .map(name -> Objects.requireNonNull(pathsByName.get(name)))
+                .collect(Collectors.toSet());
+        contentIndex.retainUnchanged(knownPaths);
+        for (Path path : knownPaths) {
+            contentIndex.addIfDistinct(path);
+        }
         for (Path path : newPaths) {
             sourceFiles.checkFile(path);
             ByteString prefix;
@@ -201,16 +174,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
             String name = String.valueOf(path.getFileName());
             if (identity.isEmpty() || !ContentIndex.isComparable(path)) {
                 emptyNames.add(name);
-                continue;
-            }
-            Optional<CopiedSlices.Copy> copy = RemovedFiles.findOriginal(path, missingSlices);
-            if (copy.isPresent()) {
-                if (copy.get().isPrefix()) {
-                    emptyNames.add(name);
-                } else {
-                    hasOmittedLines = true;
-                }
-                error = Optional.of(describeCopy(path, copy.get().original(), GzipReader.isCompressed(name)));
                 continue;
             }
             Optional<Path> counterpart = findGzipCounterpart(name, pathsByName, knownNames);
@@ -227,8 +190,12 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                     // It can be a header that both files share. A gzip counterpart never becomes a slice.
                     emptyNames.add(name);
                 }
-                error = Optional.of(
-                        describeCopy(path, original.get(), counterpart.isPresent() || GzipReader.isCompressed(name)));
+                error = Optional.of("File " + path + " is not read while it is a copy of "
+                        + original.get().getFileName()
+                        + ". Remove it, or "
+                        + (counterpart.isPresent() || GzipReader.isCompressed(name)
+                                ? "save its new lines under another name"
+                                : "insert a blank line at its start to have it read"));
             } else {
                 newSlices.add(Slice.newBuilder()
                         .setName(name)
@@ -260,13 +227,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                 firstLinesHashes,
                 emptyNames,
                 !hasOmittedLines);
-    }
-
-    private static String describeCopy(Path path, Path original, boolean needsNewName) {
-        return "File " + path + " is not read while it is a copy of " + original.getFileName() + ". Remove it, or "
-                + (needsNewName
-                        ? "save its new lines under another name"
-                        : "insert a blank line at its start to have it read");
     }
 
     /** Returns why {@code path} is not read, unless it cannot stand for records: it is deleted, or an ordinary subdirectory. */
@@ -359,10 +319,6 @@ final class DirectoryScanner implements SliceDiscovery.Scanner {
                         ? mayIncludeContent(newSlices, pathsByName, slice.getIdentity())
                         : !FileIdentity.hasIdentity(file, slice.getIdentity())) {
                     return false;
-                }
-            } catch (NoSuchFileException e) {
-                if (Files.exists(Objects.requireNonNull(pathsByName.get(slice.getName())), LinkOption.NOFOLLOW_LINKS)) {
-                    throw e;
                 }
             }
         }

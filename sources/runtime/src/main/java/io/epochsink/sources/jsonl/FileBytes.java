@@ -37,11 +37,7 @@ final class FileBytes {
 
     /** Opens the content of {@code path}, to which offsets refer: that of a gzip file is decompressed. */
     static InputStream openContent(Path path) throws IOException {
-        return openContent(path, Files.newInputStream(path));
-    }
-
-    /** Like {@link #openContent(Path)}, given the {@code stored} bytes of that file. */
-    static InputStream openContent(Path path, InputStream stored) {
+        InputStream stored = Files.newInputStream(path);
         return GzipReader.isCompressed(path.toString()) ? new GzipMembers(stored) : stored;
     }
 }

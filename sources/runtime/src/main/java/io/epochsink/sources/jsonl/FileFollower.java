@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Follows one file as it grows, and checks before each batch that it is still the file that was read so far. The file
- * is opened by name for each batch, so a replacement is seen.
+ * is opened by name for each batch, so a replacement is seen and an idle file holds no descriptor.
  */
 final class FileFollower implements PolledSlices.SliceReader {
     /** What the followers of one job share. */
@@ -36,7 +35,6 @@ final class FileFollower implements PolledSlices.SliceReader {
             LinePayloads payloads,
             GzipPermits gzipPermits,
             Supplier<List<Slice>> jobSlices,
-            BooleanSupplier recordsRemovals,
             CopiedSlices copies,
             SourceFiles files,
             RateLimiter verificationLimiter) {}
@@ -50,7 +48,6 @@ final class FileFollower implements PolledSlices.SliceReader {
     private final LinePayloads payloads;
     private final IdentityUpdater identityUpdater;
     private final CopyCheck copyCheck;
-    private final RemovalCheck removalCheck;
     private final ContentVerifier verifier;
     private final LoggedLinesCheck loggedLinesCheck;
     private final @Nullable GzipReader gzip;
@@ -85,7 +82,6 @@ final class FileFollower implements PolledSlices.SliceReader {
         this.payloads = context.payloads;
         this.identityUpdater = new IdentityUpdater(path, writer, slice, context.jobSlices, files.indexCache);
         this.copyCheck = new CopyCheck(path, slice, context.copies);
-        this.removalCheck = new RemovalCheck(path, writer, slice, context);
         this.verifier = new ContentVerifier(path, context.verificationLimiter, context.gracePeriod);
         this.loggedLinesCheck = files.getLoggedLinesCheck(writer, path);
         this.gzip = GzipReader.isCompressed(slice.getName())
@@ -131,12 +127,8 @@ final class FileFollower implements PolledSlices.SliceReader {
             writer.discardUnsavedRecords();
             return ReadResult.UNAVAILABLE;
         }
-        Instant time = Instant.now();
-        if (removalCheck.isRemoved()) {
-            return skipRemovedFile(time);
-        }
         try {
-            ReadResult result = readIfChanged(time, appendsLines);
+            ReadResult result = readIfChanged(appendsLines);
             if (result == ReadResult.CAUGHT_UP) {
                 files.clearFailure(path);
             }
@@ -164,33 +156,19 @@ final class FileFollower implements PolledSlices.SliceReader {
             if (!(e instanceof NoSuchFileException) || !Files.isDirectory(path.resolveSibling("."))) {
                 // An I/O error or an unmounted directory can pass without an operator.
                 unreadablePeriod.reset();
-            } else if (removalCheck.isMissingWithoutRemainder()) {
-                // A producer can still append to a file that was renamed under it.
-                if (unreadablePeriod.recordFault()) {
-                    removalCheck.confirmIfSaved();
-                }
-                return skipRemovedFile(time);
             } else if (unreadablePeriod.recordFault()) {
                 // A network file system can show a new file late, and an editor that saves by renaming hides it
                 // briefly.
-                throw new SourceException("File " + path
-                        + " was deleted or renamed, or is not mounted on every writer's machine. It may have unsaved"
-                        + " lines from offset " + slice.getSavedOffset() + " on. Restore it, and resume the job");
+                throw new SourceException(
+                        "File " + path + " was deleted or renamed, or is not mounted on every writer's machine");
             }
             lastError = Optional.of("Cannot read file " + path + ": " + (e.equals(finishedError) ? e.getMessage() : e));
             return ReadResult.UNAVAILABLE;
         }
     }
 
-    private ReadResult skipRemovedFile(Instant time) {
-        lastError = Optional.empty();
-        slice.markEndOffset(time, slice.getNextOffset());
-        return ReadResult.CAUGHT_UP;
-    }
-
     @Override
     public void close() {
-        removalCheck.close();
         if (gzip != null) {
             gzip.closeStream();
         }
@@ -201,9 +179,9 @@ final class FileFollower implements PolledSlices.SliceReader {
         return lastError.or(() -> copyError);
     }
 
-    private ReadResult readIfChanged(Instant time, boolean appendsLines) throws IOException {
+    private ReadResult readIfChanged(boolean appendsLines) throws IOException {
+        Instant time = Instant.now();
         FileVersion version = FileVersion.readVersion(path);
-        removalCheck.recordPoll(version);
         Optional<CopiedSlices.Copy> copy = copyCheck.findCopy(version);
         copyError = copy.map(found -> "File " + path + " is not read while it is a copy of "
                 + found.original().getFileName() + ". Keep it, because it is a slice of the job");
@@ -250,9 +228,6 @@ final class FileFollower implements PolledSlices.SliceReader {
                 finishedVersion = null;
             }
             return ReadResult.UNAVAILABLE;
-        }
-        if (gzip != null || version.size() == slice.getNextOffset()) {
-            removalCheck.recordEnd(version);
         }
         slice.markEndOffset(time, slice.getNextOffset());
         return ReadResult.CAUGHT_UP;

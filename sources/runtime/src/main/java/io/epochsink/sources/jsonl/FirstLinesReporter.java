@@ -1,10 +1,8 @@
 package io.epochsink.sources.jsonl;
 
 import com.google.common.hash.HashCode;
-import com.google.common.primitives.ImmutableLongArray;
 import io.epochsink.protocol.FileIdentities;
 import io.epochsink.protocol.v1.AddSlices;
-import io.epochsink.protocol.v1.FileRemoval;
 import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.Assignment;
@@ -15,7 +13,6 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,7 +21,7 @@ import org.slf4j.LoggerFactory;
 final class FirstLinesReporter {
     private static final Logger LOG = LoggerFactory.getLogger(FirstLinesReporter.class);
 
-    private record Entry(String identity, FileVersion version, long hash, ImmutableLongArray lineHashes) {}
+    private record Entry(String identity, FileVersion version, long hash) {}
 
     private final Path directory;
     private final SourceFiles files;
@@ -56,22 +53,10 @@ final class FirstLinesReporter {
         }
     }
 
-    /** Returns {@code slice}, whose file is missing, with the recorded or the last seen hashes of its lines, if there are any. */
-    Optional<Slice> describeMissingFile(Slice slice) {
-        Entry entry = entriesByName.get(slice.getName());
-        return RemovedFiles.isRemoved(slice) || entry == null || !entry.identity.equals(slice.getIdentity())
-                ? Optional.of(slice).filter(RemovedFiles::isRemoved)
-                : Optional.of(slice.toBuilder()
-                                .setRemoval(FileRemoval.newBuilder().addAllLineHashes(entry.lineHashes.asList()))
-                                .build())
-                        .filter(RemovedFiles::isRemoved);
-    }
-
     /** Returns {@code previous} if the file cannot be read, which its follower reports. */
     private @Nullable Entry updateEntry(Slice slice, @Nullable Entry previous) {
         boolean hasSameIdentity = previous != null && previous.identity.equals(slice.getIdentity());
-        if (RemovedFiles.isRemoved(slice)
-                || (previous != null && hasSameIdentity && previous.hash != FileIdentities.SHORT_FILE_HASH)) {
+        if (previous != null && hasSameIdentity && previous.hash != FileIdentities.SHORT_FILE_HASH) {
             return previous;
         }
         Path path = directory.resolve(slice.getName()).normalize();
@@ -83,7 +68,7 @@ final class FirstLinesReporter {
                 return previous;
             }
             files.checkFile(path);
-            Entry entry = new Entry(slice.getIdentity(), version, computeHash(path), RemovedFiles.hashLines(path));
+            Entry entry = new Entry(slice.getIdentity(), version, computeHash(path));
             entriesByName.put(slice.getName(), entry);
             return entry;
         } catch (IOException e) {

@@ -6,7 +6,6 @@ import io.epochsink.writer.SliceWriter;
 import io.epochsink.writer.Writer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -76,16 +75,11 @@ final class IdentityUpdater {
         Optional<Path> original;
         try (IndexCache.Lease lease = indexCache.leaseIndex(this, slices.size())) {
             for (Slice other : slices) {
-                if (!other.getName().equals(slice.getName()) && !RemovedFiles.isRemoved(other)) {
+                if (!other.getName().equals(slice.getName())) {
                     lease.index.addIfDistinct(path.resolveSibling(other.getName()));
                 }
             }
             original = lease.index.addIfDistinct(path);
-        } catch (NoSuchFileException e) {
-            throw new IOException("it cannot be compared with " + e.getFile(), e);
-        }
-        if (original.isEmpty()) {
-            original = RemovedFiles.findOriginal(path, slices).map(CopiedSlices.Copy::original);
         }
         if (original.isPresent()) {
             throw new SourceException("File " + path + " was replaced by a copy of "

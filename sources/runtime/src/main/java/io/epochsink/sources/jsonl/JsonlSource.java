@@ -41,7 +41,6 @@ public final class JsonlSource implements Source {
     private final SliceDiscovery discovery;
     private final Set<Writer> unverifiedWriters = ConcurrentHashMap.newKeySet();
     private volatile List<Slice> jobSlices = List.of();
-    private volatile boolean recordsRemovals;
     private volatile long nextScanNanos = System.nanoTime();
     private volatile boolean isClosed;
     private @Nullable PollLoop ownedLoop;
@@ -61,7 +60,6 @@ public final class JsonlSource implements Source {
                 payloads,
                 new GzipPermits(MAX_OPEN_GZIP_COUNT, MIN_GZIP_TURN),
                 () -> jobSlices,
-                () -> recordsRemovals,
                 new CopiedSlices(directory, files.indexCache),
                 files,
                 RateLimiter.create(ContentVerifier.MAX_BYTES_PER_SECOND));
@@ -85,7 +83,6 @@ public final class JsonlSource implements Source {
                         assignment.slices(),
                         !assignment.spec().getEventTimeColumn().isEmpty());
         jobSlices = assignment.jobSlices();
-        recordsRemovals = assignment.stateVersion() >= 6;
         followerContext.copies().setSlices(jobSlices);
         slices.startReaders(
                 writer,

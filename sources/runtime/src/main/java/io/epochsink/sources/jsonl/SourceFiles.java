@@ -31,7 +31,6 @@ public final class SourceFiles {
 
     final ReadMemory readMemory;
     final IndexCache indexCache;
-    final HeldDescriptors descriptors = new HeldDescriptors();
 
     private final long maxStateBytes;
     private final Map<Writer, Reservation> reservationsByWriter =

@@ -201,7 +201,6 @@ class EditedFileTest extends SourceDirectoryTest {
                         Payload::ofJson,
                         new GzipPermits(1, Duration.ZERO),
                         List::of,
-                        () -> false,
                         new CopiedSlices(directory, sourceFiles.indexCache),
                         sourceFiles,
                         RateLimiter.create(Double.MAX_VALUE)));

@@ -200,7 +200,6 @@ class FileMemoryTest {
                 payloads,
                 new GzipPermits(1, Duration.ZERO),
                 List::of,
-                () -> false,
                 new CopiedSlices(directory, files.indexCache),
                 files,
                 RateLimiter.create(Double.MAX_VALUE));

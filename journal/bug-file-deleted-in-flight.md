@@ -53,3 +53,26 @@ committer, so that it has no backup. The simulation models no backup.
 
 **Still open.** There is no backup of a file that is deleted within about 5 s, while the committer is paused or replaced, or beyond 1 GiB on a node. The job then stops
 with the epoch unsaved, and scans fail: `test_table_stays_readable_if_a_staged_file_is_deleted_during_its_commit`.
+
+## Bugs in this fix
+
+| Found by | Bug | Fix and test |
+|---|---|---|
+| CI, in ten tests of stored data | The hour's expiry discarded the prepared epoch of a stopped cluster, whose source may no longer have the records. | Only an epoch of a running round expires, since its writers have their logs. `epochOfAnHourAgoIsCommittedIfNoWriterHasItsRecords`. After an outage that ended the round, a removal that listed the files before the commit can still delete them after the check. |
+| A tester (a model), by reading | A hung `HEAD` stopped saving for 80 s without naming storage. | Status names it after 2 s. `hungCheckOfCommittedFilesNamesStorage` |
+| The same | Only the head's manifest list was restored. | All that the committer has built are. `manifestListBelowTheHeadIsRestored` |
+
+## The cost on a quiet machine
+
+Commits b348c6ac and 9593251f alternated on 32 cores, with 70 s of load, seeds 921 to 923, and the three scenarios side by side. The second also has other fixes. No run had a violation.
+
+| Scenario | Build | Freshness p50, ms | p99 | Coordinator cores | Reads a second |
+|---|---|---|---|---|---|
+| `steady` | Before | 844, 872, 877 | 1,455, 1,477, 1,494 | 0.44, 0.39, 0.40 | 12 |
+| | After | 908, 955, 936 | 1,493, 1,601, 1,545 | 0.42, 0.40, 0.43 | 22 |
+| `shared-table` | Before | 916, 910, 943 | 1,567, 1,600, 1,735 | 1.35, 1.29, 1.29 | 125 to 133 |
+| | After | 956, 967, 941 | 1,623, 1,620, 1,571 | 1.77, 1.73, 1.80 | 305 to 307 |
+| `fleet-small-real` | Before | 1,017, 957, 1,004 | 1,717, 1,600, 1,744 | 1.56, 1.41, 1.45 | 247 to 267 |
+| | After | 1,028, 1,012, 1,031 | 1,685, 1,685, 1,707 | 2.11, 1.97, 2.10 | 533 to 562 |
+
+The first run of `fleet-small-real` had a simulator's p99 excess of 83 ms; the others' was under 40.

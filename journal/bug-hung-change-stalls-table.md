@@ -19,3 +19,5 @@ A job's schema change and a fence now overtake such a request too.
 **Cost.** A change whose build takes over 3 s is built twice. An abandoned build is a request that is never sent, which the models already permit.
 
 **What remains.** If the reads take over 10 s and succeed, the second build delays epochs beyond P9, once.
+
+**A bug in this fix,** found by a tester (a model): only the last slow build's duration was kept, so two slow changes starved each other. Each now has its own. Test: `twoSlowRetirementsDoNotStarveEachOther`.

@@ -21,3 +21,6 @@ To keep staged files longer was rejected earlier, because an erasure must end wi
 | The job has superseded epochs | A row has no digest, so its epoch number may be from before a restore. |
 | A column was dropped or promoted | The copier needs the staged schema. |
 | Only some files of an epoch are gone, or a file is deleted before its publication | The first is short-lived and was not handled. In the second no copy exists. |
+
+**A bug in this fix,** found by a tester (a model): the copy ignored delete files, so erased rows returned, and updated ones were doubled. A snapshot with a delete manifest now supplies no rows, nor does any for an epoch of which the head has a row. Those count as lost.
+Test of the first rule: `rowsThatADeleteFileHasErasedDoNotReturnAfterARollback`.

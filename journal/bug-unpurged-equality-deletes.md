@@ -14,3 +14,5 @@ of each key column, since a later file can have a wider one.
 **Cost.** Keys beyond 100 MB are read again for each data file, and each 100 MB is another scan of its key columns.
 
 **Still open.** ORC needs `iceberg-orc` and the dependencies of Hadoop's `Configuration` in the distribution. That was not attempted.
+
+**A bug in this fix,** found by a tester (a model): if the dropped key column was required, readers refused an output that lacked it, and the table became unreadable. No dropped key is supported once any dropped field was ever required. Test: `fileUnderADroppedRequiredKeyIsNotRewritten`.

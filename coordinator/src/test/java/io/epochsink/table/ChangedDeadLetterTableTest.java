@@ -115,14 +115,19 @@ class ChangedDeadLetterTableTest extends SequencedTableTest {
     void deadLettersAreNoLongerLostOnceTheirRollbackIsUndone() {
         long targetId = publishEpoch();
         long originalId = publishEpoch();
+        // With its manifest list, the rolled-back snapshot would supply the rows.
+        String listLocation = fixture.loadDeadLetterTable().snapshot(originalId).manifestListLocation();
+        byte[] listContent = fixture.storage.getObject(listLocation);
         restartNode(() -> {
             fixture.storage.deleteObjects(
                     fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()));
             setHead(targetId);
+            fixture.storage.deleteObjects(List.of(listLocation));
         });
         TableFixture.waitUntil("2 dead letters are lost", () -> getCounts().getLostCount() == 2);
         waitForDeletedCount(2);
 
+        fixture.storage.putObject(listLocation, listContent);
         setHead(originalId);
 
         waitForDeletedCount(0);

@@ -389,6 +389,27 @@ class CompactionDeletesTest extends CompactedTableTest {
     }
 
     @Test
+    void fileUnderADroppedRequiredKeyIsNotRewritten() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        deleteFromLastEpoch(job, ExternalDelete.EQUALITY);
+        fixture.loadTable()
+                .updateSchema()
+                .allowIncompatibleChanges()
+                .requireColumn("id")
+                .commit();
+        fixture.loadTable().updateSchema().deleteColumn("id").commit();
+
+        enableMaintenance();
+        commitOneRewrite();
+
+        // Readers would refuse an output without the key column while the delete file applies to it.
+        assertThat(fixture.listLiveFiles())
+                .map(DataFile::location)
+                .contains(job.getLastStagedLocations().get(0));
+    }
+
+    @Test
     void nullInADroppedKeyColumnDeletesNoOtherRow() throws IOException {
         TestJob job = startJob();
         committer.commitEpochs(job, 3);

@@ -6,6 +6,7 @@ import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.tablesim.api.Fault;
@@ -149,13 +150,49 @@ class EpochVerifierTest extends SequencedTableTest {
 
     @Test
     void epochOfAnHourAgoIsDiscardedButItsSuccessorIsNotDespiteAWrongClock() {
+        // The committer's first change of the layout would end the round.
+        saveEpochs(1);
+        node.close();
+        JobState.Builder running = node.getState().getJobsOrThrow(job.getName()).toBuilder()
+                .setRoundStatus(RoundStatus.ROUND_STATUS_ASSIGNED);
+        running.getRoundBuilder().setTerm(running.getOwner().getTerm());
+        node = new TestNode(
+                fixture,
+                node.getState().toBuilder()
+                        .putJobs(job.getName(), running.build())
+                        .build());
         PreparedEpoch epoch = addAge(job.prepareEpoch(), Duration.ofHours(1));
 
         node.addPreparedEpochs(job, epoch);
-        assertEpochIsDiscarded();
+        TableFixture.waitUntil(
+                "the epoch is discarded",
+                () -> node.getState().getJobsOrThrow(job.getName()).getPreparedCount() == 0);
+        assertThat(committer.loadWatermark(job).epoch()).isEqualTo(1);
 
         node.saveEpochs(job, addAge(epoch, Duration.ofSeconds(1)));
         assertTableHolds(job);
+    }
+
+    @Test
+    void epochOfAnHourAgoIsCommittedIfNoWriterHasItsRecords() {
+        node.saveEpochs(job, addAge(job.prepareEpoch(), Duration.ofHours(1)));
+
+        assertTableHolds(job);
+    }
+
+    @Test
+    void hungCheckOfCommittedFilesNamesStorage() {
+        saveEpochs(1);
+        PreparedEpoch epoch = job.prepareEpoch();
+
+        try (var unused = fixture.simulator.addFault(Fault.hold(Target.HEAD).forSubstring(".parquet"))) {
+            node.addPreparedEpochs(job, epoch);
+
+            TableFixture.waitUntil(
+                    "the status names storage",
+                    () -> node.getTableStatus().getBlockedBy().contains("s for object storage"));
+            assertThat(node.getTableStatus().getBlockedCause()).isEqualTo("object_storage");
+        }
     }
 
     @Test

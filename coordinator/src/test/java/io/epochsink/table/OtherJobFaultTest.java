@@ -11,6 +11,7 @@ import io.epochsink.tablesim.api.SlowKeys;
 import io.epochsink.tablesim.api.Target;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.TypeUtil;
@@ -65,6 +66,29 @@ class OtherJobFaultTest extends SequencedTableTest {
                     }
                 },
                 () -> committer.loadTable().isRetired("other"));
+    }
+
+    @Test
+    void twoSlowRetirementsDoNotStarveEachOther() {
+        fixture.startJob(committer, TestJob.createSpec("third"));
+        ClusterState.Builder state = createStateWithRetirement().toBuilder();
+        TableRequest.Builder second = state.getPendingRequests(0).toBuilder().setId("second");
+        second.getSourceTimeBuilder().setJob("third");
+        for (String records : List.of(OTHER_RECORDS, OTHER_RECORDS.replace("other", "third"))) {
+            fixture.simulator.addFault(Fault.delayKeys(Target.GET, new SlowKeys(1, false, 0, 3_500))
+                    .forSubstring(records));
+        }
+        node = new TestNode(fixture, state.addPendingRequests(second).build());
+
+        TableFixture.repeatUntil(
+                "both jobs are retired",
+                () -> {
+                    if (getPreparedCount() < 4) {
+                        node.addPreparedEpochs(job, job.prepareEmptyEpoch());
+                    }
+                },
+                () -> committer.loadTable().isRetired("other")
+                        && committer.loadTable().isRetired("third"));
     }
 
     @Test

@@ -193,8 +193,16 @@ public final class ValueStatistics {
         }
     }
 
+    /** The prefix includes the rest of its last character, because a coordinator refuses a bound that is not valid UTF-8. */
     private byte[] truncateBound(byte[] bound) {
-        return bound.length > maxBoundBytes ? Arrays.copyOf(bound, maxBoundBytes) : bound;
+        if (bound.length <= maxBoundBytes) {
+            return bound;
+        }
+        int length = maxBoundBytes;
+        while (length < Math.min(bound.length, maxBoundBytes + 3) && (bound[length] & 0xC0) == 0x80) {
+            length++;
+        }
+        return Arrays.copyOf(bound, length);
     }
 
     /** A value of a page. Its first 16 bytes, as two words, decide most comparisons. */

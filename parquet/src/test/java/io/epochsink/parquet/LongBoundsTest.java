@@ -33,7 +33,10 @@ class LongBoundsTest {
     @ValueSource(strings = {"x", "€", "😀"})
     void prefixGivesTheBoundsOfTheWholeValue(String character) throws IOException {
         for (String value : new String[] {character.repeat(5_000), "a" + character.repeat(5_000)}) {
-            ColumnStatistics statistics = finishFile(writeValue(value, "truncate(256)"));
+            ColumnWriter writer = writeValue(value, "truncate(256)");
+            assertThat(writer.exportChunk().getMaximum().isValidUtf8()).isTrue();
+
+            ColumnStatistics statistics = finishFile(writer);
 
             assertThat(statistics.getLowerBound().toStringUtf8()).isEqualTo(UnicodeUtil.truncateStringMin(value, 256));
             assertThat(statistics.getUpperBound().toStringUtf8()).isEqualTo(UnicodeUtil.truncateStringMax(value, 256));

@@ -155,7 +155,7 @@ final class IcebergTableStore implements TableStore {
         LoadedTable table = (LoadedTable) view;
         if (epochs.stream().anyMatch(backups::hasEpoch)) {
             return calls.submitCall(() -> {
-                client.restoreManifestList(table);
+                client.restoreManifestLists(table);
                 return restoreOrFindMissingFile(table, epochs);
             });
         }

@@ -31,6 +31,7 @@ import java.util.concurrent.Semaphore;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.junit.jupiter.api.AfterEach;
@@ -189,6 +190,34 @@ class DeadLetterCopiesTest extends SimulatedTableTest {
         fixture.storage.deleteObjects(List.of(firstEntry));
         publisher.commitBatch(new CommitIntent.DeadLetters(List.of(removed)));
         assertThat(readEpochs()).containsExactly(3L, 3L);
+    }
+
+    @Test
+    void rowsThatADeleteFileHasErasedDoNotReturnAfterARollback() {
+        publishParts(1);
+        long targetId = fixture.loadDeadLetterTable().currentSnapshot().snapshotId();
+        saveDeadLetters();
+        publishParts(1);
+        Table table = fixture.loadDeadLetterTable();
+        table.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
+                        .ofPositionDeletes()
+                        .withPath(table.location() + "/data/deletes.parquet")
+                        .withPartition(
+                                Iterables.getLast(table.newScan().planFiles()).partition())
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(2)
+                        .build())
+                .commit();
+        saveDeadLetters();
+        publishParts(1);
+        fixture.storage.deleteObjects(
+                fixture.listObjects(job.getState().getLayout().getDeadLetterDataLocation()));
+        fixture.loadDeadLetterTable().manageSnapshots().rollbackTo(targetId).commit();
+
+        publishParts(1);
+
+        assertThat(readEpochs()).containsExactly(1L, 1L);
     }
 
     @Test

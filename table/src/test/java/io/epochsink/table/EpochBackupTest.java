@@ -35,6 +35,21 @@ class EpochBackupTest extends SimulatedTableTest {
     }
 
     @Test
+    void manifestListBelowTheHeadIsRestored() {
+        TestJob job = startJob();
+        PreparedEpoch epoch = job.prepareEpoch();
+        retainBackups(Set.of(epoch));
+        committer.commitBatch(job.toBatch(epoch));
+        String location = fixture.loadTable().currentSnapshot().manifestListLocation();
+        committer.commitEpoch(job);
+        fixture.storage.deleteObjects(List.of(location));
+
+        assertThat(findMissingFile(epoch)).isEmpty();
+
+        assertThat(fixture.storage.getObjectSize(location)).isPresent();
+    }
+
+    @Test
     void failedCopyIsRepeated() {
         TestJob job = startJob();
         PreparedEpoch epoch = job.prepareEpoch();

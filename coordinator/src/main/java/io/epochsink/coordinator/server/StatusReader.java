@@ -185,12 +185,17 @@ final class StatusReader {
         if (committer.containsDeadLetters(job)) {
             summary.putDeadLetters(job, committer.getDeadLettersOrThrow(job));
         }
+        String jobUuid = details.getStatus().getJobUuid();
+        if (committer.containsLostEpochs(jobUuid)) {
+            summary.putLostEpochs(jobUuid, committer.getLostEpochsOrThrow(jobUuid));
+        }
         return details.toBuilder().setCommitter(summary).build();
     }
 
     private static TableStatus removeJobEntries(TableStatus table) {
         TableStatus.Builder summary = table.toBuilder()
                 .clearDeadLetters()
+                .clearLostEpochs()
                 .clearSourceTimeJobs()
                 .addAllSourceTimeJobs(Iterables.limit(table.getSourceTimeJobsList(), MAX_LISTED_JOB_COUNT));
         if (table.hasDeadLetterTable()) {

@@ -1,6 +1,8 @@
 package io.epochsink.coordinator.table;
 
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
+import io.epochsink.protocol.Limits;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.BuildResult;
@@ -10,6 +12,7 @@ import io.epochsink.table.api.RequestOptions;
 import io.epochsink.table.api.TableView;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -73,8 +76,6 @@ final class CallScheduler {
     private record Prebuild(CommitIntent expected, Build build) {}
 
     /** A change whose build succeeded after {@code duration}, when it had been abandoned. */
-    private record SlowChange(List<CommitIntent> intents, Duration duration) {}
-
     /** The calls on one base. */
     private static final class Attempt {
         final long baseSnapshotId;
@@ -119,7 +120,12 @@ final class CallScheduler {
     private final BiConsumer<List<CommitIntent>, CallOutcome> onCallEnded;
     private @Nullable Attempt attempt;
     private @Nullable Prebuild prebuild;
-    private @Nullable SlowChange slowChange;
+
+    /** The duration of each abandoned build that has succeeded. Changes take turns, so there can be several. */
+    private final Map<List<CommitIntent>, Duration> slowBuildDurations = CacheBuilder.newBuilder()
+            .maximumSize(Limits.MAX_JOBS)
+            .<List<CommitIntent>, Duration>build()
+            .asMap();
 
     /** The last build that copies dead letters. Its store keeps the copies, so a build on another base waits for it. */
     private @Nullable CompletableFuture<BuildResult> publication;
@@ -192,14 +198,12 @@ final class CallScheduler {
                 || build.intents.stream().noneMatch(CommitIntent.Change.class::isInstance)) {
             return;
         }
-        Optional<Duration> lastDuration = Optional.ofNullable(slowChange)
-                .filter(slow -> slow.intents().equals(build.intents))
-                .map(SlowChange::duration);
+        Optional<Duration> lastDuration = Optional.ofNullable(slowBuildDurations.get(build.intents));
         if (context.alarm.checkOrArmTimeout(
                 build.startNanos,
                 lastDuration.map(duration -> duration.multipliedBy(2)).orElse(ChangeScheduler.EXCLUSIVE_TIMEOUT))) {
             current.build = null;
-            slowChange = lastDuration.isPresent() ? null : slowChange;
+            slowBuildDurations.remove(build.intents);
         }
     }
 
@@ -332,7 +336,7 @@ final class CallScheduler {
                         unbuiltHandler.accept(result);
                         onCallEnded.accept(build.intents, new CallOutcome.Conflict());
                     } else if (isAbandoned) {
-                        slowChange = new SlowChange(build.intents, context.loop.getElapsed(build.startNanos));
+                        slowBuildDurations.put(build.intents, context.loop.getElapsed(build.startNanos));
                     } else if (attempt == current) {
                         context.builtRequests.recordRequest(built);
                         current.lastRequest =

@@ -5,6 +5,7 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.InvalidJobException;
 import io.epochsink.table.api.TableView;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -16,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
  * orphan removal can delete them while the request is in flight, and no requirement of a request can assert a file.
  */
 final class CommittedFileCheck {
+    private static final Duration SLOW_CHECK = Duration.ofSeconds(2);
+
     private final CommitContext context;
     private final CallSlot calls;
     private final Set<PreparedEpoch> passedEpochs = new HashSet<>();
@@ -83,8 +86,14 @@ final class CommittedFileCheck {
         return isPending;
     }
 
-    /** Returns why the pending check fails; empty if it does not. */
+    /** Returns why the pending check fails or is slow; empty if it is neither. */
     String getError() {
-        return isPending ? calls.getError() : "";
+        if (!isPending || !calls.hasFailedOrExceeded(SLOW_CHECK)) {
+            return "";
+        }
+        return calls.getError().isEmpty()
+                ? "The check of an epoch's committed files has waited over %d s for object storage"
+                        .formatted(SLOW_CHECK.toSeconds())
+                : calls.getError();
     }
 }

@@ -190,6 +190,7 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
     /** Returns whether {@code view} has no dead letter of the job and can get none up to {@code committed}, as after a drop with a trimmed ledger. */
     boolean isUnpublishable(TableView view, String job, Watermark committed) {
         return view.equals(publishedView)
+                && watermarkError.isEmpty()
                 && view.findVersion().isPresent()
                 && view.findWatermark(job)
                         .filter(published -> published.jobUuid().equals(committed.jobUuid()))

@@ -4,6 +4,7 @@ import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.Locations;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
@@ -64,12 +65,15 @@ final class EpochVerifier {
     /** Their files are checked whatever their age, because they vanish if a lost mount returns. */
     private Set<String> fileSystemJobs = Set.of();
 
+    private List<JobState> jobStates = List.of();
+
     EpochVerifier(CommitContext context, BiConsumer<CommitIntent.JobEpochs, String> onUnusableEpochs) {
         this.context = context;
         this.onUnusableEpochs = onUnusableEpochs;
     }
 
     void setJobs(List<JobState> jobs) {
+        jobStates = jobs;
         fileSystemJobs = jobs.stream()
                 .filter(job -> Locations.isOnFileSystem(job.getLayout().getDataLocation()))
                 .map(job -> job.getSpec().getName())
@@ -142,10 +146,16 @@ final class EpochVerifier {
                 .orElse("");
     }
 
-    /** One epoch of a job expires in each {@code MAX_UNCOMMITTED_AGE} at most, so that a wrong clock cannot keep it from saving. */
+    /**
+     * One epoch of a job expires in each {@code MAX_UNCOMMITTED_AGE} at most, so that a wrong clock cannot keep it from saving.
+     * None does without a running round, since its files may then be the only copy of its records.
+     */
     private boolean checkExpired(CommitIntent.JobEpochs job) {
         PreparedEpoch first = job.epochs().get(0);
-        if (!StagedFileAge.isExpired(first.getClosedAtUnixMs(), context.loop.getUnixMillis())) {
+        if (!StagedFileAge.isExpired(first.getClosedAtUnixMs(), context.loop.getUnixMillis())
+                || jobStates.stream()
+                        .noneMatch(state -> state.getUuid().equals(job.jobUuid())
+                                && state.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED)) {
             return false;
         }
         expiriesByJobUuid

@@ -40,11 +40,12 @@ class StatusReaderTest {
         assertThat(StatusReader.fitIntoMessage(List.of(job))).containsExactly(job);
     }
 
-    /** Each of the table's jobs has a dead letter, and limits the source time. */
+    /** Each of the table's jobs has a dead letter and a lost epoch, and limits the source time. */
     private static JobDetails createEntry(int jobCount) {
         TableStatus.Builder table = TableStatus.newBuilder().setTable("test.events");
         for (int index = 0; index < jobCount; index++) {
             table.addSourceTimeJobs("job" + index)
+                    .putLostEpochs("uuid" + index, "lacks epoch 1")
                     .putDeadLetters(
                             "job" + index,
                             DeadLetterCounts.newBuilder().setSavedCount(1).build());

@@ -151,9 +151,9 @@ public final class TableClient {
         return manifestLists.readHead(getName(), view.getMetadata());
     }
 
-    /** Stores the manifest list of the head of {@code main} again, if it is missing and this client has built it. */
-    public void restoreManifestList(LoadedTable view) {
-        Optional.ofNullable(view.getMetadata().currentSnapshot()).ifPresent(manifestLists::restoreList);
+    /** Stores the manifest lists again that are missing and that this client has built. */
+    public void restoreManifestLists(LoadedTable view) {
+        view.getMetadata().snapshots().forEach(manifestLists::restoreList);
     }
 
     /** Throws {@link InvalidJobException} if no snapshot can be added to the table. */

@@ -144,12 +144,15 @@ final class DeadLetterCopier {
         };
         staged.forEachRow(unpublished, copyIfMissing);
         if (!selection.backlog().hasSupersededEpochs()) {
+            // The rolled-back snapshot can have another form of the rows that the head has.
+            Multiset<Long> headCountsByEpoch = HashMultiset.create(headRows.countRowsByEpoch());
             new RolledBackRows(storage, request.getBase(), job)
                     .forEachRow(
                             unpublished.stream()
                                     .map(Epoch::getNumber)
                                     .filter(epoch -> epoch <= selection.lastRolledBackEpoch()
-                                            && !rowCountsByEpoch.contains(epoch))
+                                            && !rowCountsByEpoch.contains(epoch)
+                                            && !headCountsByEpoch.contains(epoch))
                                     .collect(Collectors.toCollection(TreeSet::new)),
                             copyIfMissing);
         }

@@ -7,6 +7,7 @@ import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Summaries;
 import io.epochsink.table.metadata.SupersededEpochs;
 import io.epochsink.table.rows.StoredParquetFile;
+import io.epochsink.table.v1.ManifestInfo;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -71,8 +72,12 @@ record RolledBackRows(ObjectStorage storage, LoadedTable table, String job) {
     private List<DataFile> listFiles(Snapshot snapshot, SortedSet<Long> epochs) {
         String location = snapshot.manifestListLocation();
         try {
-            return HeadRows.streamFiles(
-                            storage, table, ManifestLists.parseList(location, storage.getObject(location)), job, epochs)
+            List<ManifestInfo> manifests = ManifestLists.parseList(location, storage.getObject(location));
+            // A delete file can name erased rows, or the old form of updated ones.
+            if (manifests.stream().anyMatch(ManifestInfo::getHoldsDeleteFiles)) {
+                return List.of();
+            }
+            return HeadRows.streamFiles(storage, table, manifests, job, epochs)
                     .filter(file -> file.format() == FileFormat.PARQUET)
                     .toList();
         } catch (NotFoundException e) {

@@ -83,9 +83,18 @@ public final class DeletedRows {
         this.deletes = deletes;
     }
 
-    /** Returns the last schema of each dropped field, newest first. An equality delete still applies by a key column that was dropped. */
+    /**
+     * Returns the last schema of each dropped field, newest first. An equality delete still applies by a key column that was dropped.
+     * There are none if a dropped field was ever required, because readers would refuse an output that lacks it.
+     */
     public static List<Schema> listFormerSchemas(TableMetadata table) {
         Set<Integer> knownIds = new HashSet<>(table.schema().idToName().keySet());
+        if (table.schemas().stream()
+                .anyMatch(schema -> schema.idToName().keySet().stream()
+                        .anyMatch(id ->
+                                !knownIds.contains(id) && schema.findField(id).isRequired()))) {
+            return List.of();
+        }
         List<Schema> formerSchemas = new ArrayList<>();
         for (Schema schema : table.schemas().stream()
                 .sorted(Comparator.comparingInt(Schema::schemaId).reversed())

@@ -15,3 +15,5 @@ A marker file in the data directory was rejected: other engines' orphan removal 
 **Cost.** On `file:`, an epoch takes one more `stat`, and a read of its ledger entry and manifests and a `stat` of each file before its request. It was not measured.
 
 **Still open.** Before the table has a file there, an absent mount looks like an ordinary empty directory. That is the test's case without a saved epoch.
+
+**A bug in this fix,** which a tester (a model) showed on real processes: a committer that had lost only its data mount discarded every epoch of other nodes' jobs, and was not replaced. Its probe of the table now checks that mount. Test: `lostDataMountFailsEpochs`.

@@ -83,7 +83,11 @@ final class StoreVerifier {
     /** See {@link io.epochsink.table.api.Warehouse#probeTable}. It blocks. */
     void probeTable(String table, String tableUuid, ObjectStorage tableStorage) {
         if (!tableUuid.isEmpty()) {
-            readTable(table, tableUuid, tableStorage);
+            LoadedTable view = readTable(table, tableUuid, tableStorage);
+            // Without its data mount, a committer would take the files of every epoch for deleted.
+            if (Locations.isOnFileSystem(view.getLocations().getOwnDataDirectory())) {
+                checkDataMount(tableStorage, view, new TableClient(catalog, tableStorage, table).readManifests(view));
+            }
             return;
         }
         TableClient client = new TableClient(catalog, tableStorage, table);

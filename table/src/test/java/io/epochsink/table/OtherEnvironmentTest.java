@@ -151,6 +151,9 @@ class OtherEnvironmentTest extends SimulatedTableTest {
                 KnownIssue.expectFailure("On `file:`, a separate mount for data files", promisedBehavior);
             } else {
                 assertAll(promisedBehavior);
+                String tableUuid = job.getState().getLayout().getTableUuid();
+                assertThatThrownBy(warehouse.probeTable(TableFixture.TABLE, tableUuid)::join)
+                        .hasMessageContaining("check the mount");
             }
         }
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.epochsink.coordinator.table.plan.CallSlot;
 import io.epochsink.protocol.v1.DeadLetterCounts;
 import io.epochsink.protocol.v1.TableStatus;
+import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.api.TableView;
 import io.epochsink.table.api.Watermark;
 import java.util.HashMap;
@@ -15,11 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the dead letters that other clients have deleted, as rows or as staged files. It scans their table only after such a change, and reads the replay ledger after a replay. */
 final class DeletedDeadLetters {
-    /** What the counts depend on. A publication changes none of it, unless it lacks a staged file. */
+    /** What the counts depend on. A publication changes none of it, unless it lacks a staged file or supersedes epochs. */
     private record Inputs(
             String tableUuid, Optional<String> deletionState, long rollbackSequenceNumber, List<JobInputs> jobs) {}
 
-    private record JobInputs(String jobUuid, OptionalLong replayedCount, long lostCount) {}
+    private record JobInputs(String jobUuid, OptionalLong replayedCount, long lostCount, String supersededEpochs) {}
 
     private final CommitContext main;
     private final CommitContext context;
@@ -161,7 +162,10 @@ final class DeletedDeadLetters {
                 .map(job -> new JobInputs(
                         job.getValue().jobUuid(),
                         mainView.findReplayedCount(job.getKey(), job.getValue().jobUuid()),
-                        view.countLostDeadLetters(job.getKey())))
+                        view.countLostDeadLetters(job.getKey()),
+                        view.getVersion()
+                                .properties()
+                                .getOrDefault(TableVersion.SUPERSEDED_EPOCHS_PREFIX + job.getKey(), "")))
                 .toList();
         Optional<String> deletionState = view.findDeletionState();
         return deletionState.isEmpty()

@@ -46,6 +46,10 @@ public record TableVersion(
         long rollbackSequenceNumber,
         long oldestMarkerSequenceNumber) {
     public static final String DEAD_LETTER_PROPERTY = "epochsink.dead-letter-locations";
+
+    /** A job's name follows it. The dead-letter table has it once a restore of the main table has superseded published epochs. */
+    public static final String SUPERSEDED_EPOCHS_PREFIX = "epochsink.superseded-epochs.";
+
     public static final String OWNER_CATALOG_PROPERTY = "epochsink.owner.catalog";
 
     /** The ids of the catalogs that have owned the table or committed to it, separated by commas. */

@@ -2,6 +2,7 @@ package io.epochsink.table.metadata;
 
 import static java.util.Objects.requireNonNull;
 
+import io.epochsink.table.api.TableVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ public record SupersededEpochs(
         @Nullable Long rowCount,
         @Nullable List<EarlierJob> earlierJobs,
         @Nullable Long unrecordedJobSequenceNumber) {
-    public static final String PROPERTY_PREFIX = "epochsink.superseded-epochs.";
+    public static final String PROPERTY_PREFIX = TableVersion.SUPERSEDED_EPOCHS_PREFIX;
     public static final SupersededEpochs NONE = new SupersededEpochs(Long.MAX_VALUE, 0);
 
     /**

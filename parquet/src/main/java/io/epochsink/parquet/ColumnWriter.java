@@ -66,6 +66,10 @@ final class ColumnWriter {
         return layout.isPageFull(openPage.getEntryCount(), openPage.values.getSize());
     }
 
+    long getOpenPageBytes() {
+        return (long) openPage.getEntryCount() + openPage.values.getSize();
+    }
+
     /** Returns the compressed size of the pages that the open chunk has. */
     long getChunkBytes() {
         return chunkBytes;

@@ -37,6 +37,9 @@ public final class ParquetFileWriter {
     /** A merge ends the pages of all columns after this many bytes, which bounds its memory and that of the file's readers. */
     private static final long MAX_OPEN_PAGE_BYTES = 16 << 20;
 
+    /** Above the size of a staged row group. Only the row groups of merged files can be larger. */
+    private static final long MAX_CONCATENATED_INPUT_BYTES = 48 << 20;
+
     private static final long MIN_APPENDED_PAGE_BYTES = 16 << 10;
 
     /**
@@ -216,12 +219,26 @@ public final class ParquetFileWriter {
         }
     }
 
-    /** The caller appends the same rows to every column, and then calls {@link #finishRows}. */
-    void appendPage(int columnIndex, byte[] page, int entryCount) {
+    /**
+     * The caller appends the same rows to every column, and then calls {@link #finishRows}.
+     *
+     * @param inputBytes the uncompressed size of those rows
+     */
+    void appendPage(int columnIndex, byte[] page, int entryCount, long inputBytes) {
         ColumnWriter column = columns[columnIndex];
+        long pageBytes = (long) page.length + entryCount;
+        // A large input has common page ends inside it. Concatenation removes them, so only small pages get it.
+        boolean keepsPageEnds = inputBytes > MAX_CONCATENATED_INPUT_BYTES
+                && column.getOpenPageBytes() + pageBytes > MAX_OPEN_PAGE_BYTES / columns.length;
+        if (keepsPageEnds) {
+            flushPage(column, false);
+        }
         column.appendPage(page, entryCount);
-        bytesSinceCommonPageEnd += (long) page.length + entryCount;
-        if (column.isPageFull(layout)) {
+        bytesSinceCommonPageEnd += pageBytes;
+        if (keepsPageEnds) {
+            flushPage(column, false);
+            column.releaseBuffers();
+        } else if (column.isPageFull(layout)) {
             flushPage(column, false);
         }
     }

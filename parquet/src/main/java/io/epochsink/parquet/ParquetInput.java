@@ -85,7 +85,7 @@ final class ParquetInput {
                         header.getUncompressed_page_size());
                 validator.checkPage(page, header.getData_page_header().getNum_values());
                 writer.appendPage(
-                        columnIndex, page, header.getData_page_header().getNum_values());
+                        columnIndex, page, header.getData_page_header().getNum_values(), rowGroup.getTotal_byte_size());
                 entryCount += header.getData_page_header().getNum_values();
                 offset = pageStart + header.getCompressed_page_size();
             }

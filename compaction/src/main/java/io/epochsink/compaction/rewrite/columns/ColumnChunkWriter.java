@@ -41,6 +41,8 @@ final class ColumnChunkWriter {
     private int dictionaryBackoffChunks;
     /** How many of the next chunks try no dictionary. */
     private int remainingPlainChunks;
+    /** The size in memory of the largest page that has ended since {@link #endCommonPage}. */
+    private long largestPageBytes;
 
     ColumnChunkWriter(ColumnSettings settings, PageCompressor compressor) {
         this.settings = settings;
@@ -70,8 +72,9 @@ final class ColumnChunkWriter {
         compressor.setBuffers(buffers);
     }
 
-    long getOpenPageBytes() {
-        return page.getSizeBytes();
+    /** Returns the size of the largest page since {@link #endCommonPage}. The buffer keeps that size, and a reader needs it. */
+    long getLargestPageBytes() {
+        return Math.max(largestPageBytes, page.getSizeBytes());
     }
 
     long getDictionaryMemoryBytes() {
@@ -84,10 +87,17 @@ final class ColumnChunkWriter {
                 + (long) Math.ceil(compressionRatio * (double) page.getSizeBytes());
     }
 
-    void flushPage() throws IOException {
+    /** Ends the open page. The caller does so for all columns at the same row. */
+    void endCommonPage() throws IOException {
+        flushPage();
+        largestPageBytes = 0;
+    }
+
+    private void flushPage() throws IOException {
         if (page.getRowCount() == 0) {
             return;
         }
+        largestPageBytes = getLargestPageBytes();
         ValueStatistics statistics = addStatistics(page);
         int valueCount = (int) (statistics.getValueCount() - statistics.getNullCount());
         addToBloomFilter();
@@ -128,7 +138,7 @@ final class ColumnChunkWriter {
     }
 
     void finishChunk(ParquetFileWriter file) throws IOException {
-        flushPage();
+        endCommonPage();
         finishDictionary();
         if (bloomFilter != null) {
             store.getBloomFilterWriter(column.descriptor()).writeBloomFilter(bloomFilter);

@@ -86,9 +86,9 @@ final class FinalFileWriter implements AutoCloseable {
                 Comparator.comparingLong(index -> -batch.columns().get(index).getSizeBytes()));
         forEachColumn((column, index) -> column.appendRows(batch.columns().get(index), firstRow, endRow));
         rowGroupRowCount += endRow - firstRow;
-        if (sumColumns(ColumnChunkWriter::getOpenPageBytes) >= OutputFormat.MAX_OPEN_PAGE_BYTES
+        if (sumColumns(ColumnChunkWriter::getLargestPageBytes) >= OutputFormat.MAX_OPEN_PAGE_BYTES
                 || sumColumns(ColumnChunkWriter::estimateChunkBytes) >= limitBytes) {
-            forEachColumn((column, index) -> column.flushPage());
+            forEachColumn((column, index) -> column.endCommonPage());
             if (sumColumns(ColumnChunkWriter::estimateChunkBytes) >= limitBytes * MIN_ROW_GROUP_FILL) {
                 finishRowGroup();
             }

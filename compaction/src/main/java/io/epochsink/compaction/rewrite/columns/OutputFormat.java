@@ -20,7 +20,7 @@ import org.apache.parquet.schema.MessageType;
 
 /** How a table's final files are written. Thread-safe. */
 public final class OutputFormat {
-    /** The pages of all columns end when they take this much memory, which bounds that of the writer and of later rewrites. */
+    /** The pages of all columns end when their largest ones take this much memory, which bounds that of the writer and of readers. */
     public static final long MAX_OPEN_PAGE_BYTES = 24 << 20;
 
     /** A writer holds the footer, the page indexes and the Bloom filters of every row group until its file ends. */

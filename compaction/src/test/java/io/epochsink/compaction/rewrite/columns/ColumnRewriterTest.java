@@ -35,6 +35,8 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.column.ColumnDescriptor;
+import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.junit.jupiter.api.AfterEach;
@@ -95,6 +97,41 @@ class ColumnRewriterTest {
         assertThat(lowerBound.remaining() + upperBound.remaining()).isLessThan(4_096);
         assertThat(lowerBound).isEqualTo(bytes.slice(0, lowerBound.remaining()));
         assertThat(Comparators.unsignedBytes().compare(upperBound, bytes)).isPositive();
+    }
+
+    /** The writer keeps a buffer of each column's largest page, and a reader holds one page of each column. */
+    @Test
+    void largeValuesInDifferentColumnsEndThePagesOfAllColumns() throws IOException {
+        Schema wide = createWideSchema();
+        OutputFormat format = createFormat(wide, Map.of());
+        List<StructLike> rows = createRowsWithOneLargeValue(wide, 50);
+
+        DataFile output = files.rewriteFiles(format, files.writeFile(format, rows));
+
+        long firstPageBytes = 0;
+        try (ParquetFileReader reader = files.openReader(output)) {
+            PageReadStore rowGroup = reader.readNextRowGroup();
+            for (ColumnDescriptor column : reader.getFileMetaData().getSchema().getColumns()) {
+                firstPageBytes += rowGroup.getPageReader(column).readPage().getUncompressedSize();
+            }
+        }
+        assertThat(firstPageBytes).isLessThan(OutputFormat.MAX_OPEN_PAGE_BYTES + (8 << 20));
+        assertThat(files.readRows(List.of(output), wide).equals(rows)).isTrue();
+    }
+
+    @Test
+    void fullMetricsOfLargeValuesStayWithinTheMemoryOfTheOpenPages() throws IOException {
+        Schema wide = createWideSchema();
+        DataFile input = files.writeFile(createFormat(wide, Map.of()), createRowsWithOneLargeValue(wide, 15));
+
+        DataFile output = files.rewriteFiles(createFormat(wide, Map.of("write.metadata.metrics.default", "full")), input);
+
+        long boundBytes = Stream.concat(output.lowerBounds().values().stream(), output.upperBounds().values().stream())
+                .mapToLong(ByteBuffer::remaining)
+                .sum();
+        KnownIssue.expectFailure(
+                "Hundreds of columns have values of megabytes",
+                () -> assertThat(boundBytes).isLessThan(OutputFormat.MAX_OPEN_PAGE_BYTES));
     }
 
     @Test
@@ -368,6 +405,14 @@ class ColumnRewriterTest {
         return new Schema(IntStream.rangeClosed(1, 100)
                 .mapToObj(id -> optional(id, "c" + id, Types.StringType.get()))
                 .toList());
+    }
+
+    /** Each row has a value above the page size, in a column of its own. */
+    private static List<StructLike> createRowsWithOneLargeValue(Schema wide, int rowCount) {
+        String value = "v".repeat(1_100_000);
+        return IntStream.rangeClosed(1, rowCount)
+                .<StructLike>mapToObj(id -> GenericRecord.create(wide).copy("c" + id, value))
+                .toList();
     }
 
     private List<StructLike> createRows(int rowCount, int valueBytes) {

@@ -174,7 +174,7 @@ final class ClusterStateMachine extends BaseStateMachine {
     private long writeSnapshot() throws IOException {
         TermIndex applied = getLastAppliedTermIndex();
         File file = storage.getSnapshotFile(applied.getTerm(), applied.getIndex());
-        RaftDirectory.writeAtomically(file.toPath(), StoredFormats.encodeSnapshot(state, lastEntry));
+        RaftDirectory.writeAtomically(file.toPath(), output -> StoredFormats.writeSnapshot(state, lastEntry, output));
         FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
         storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, applied));
         return applied.getIndex();
@@ -221,9 +221,9 @@ final class ClusterStateMachine extends BaseStateMachine {
         if (snapshot != null) {
             Path path = snapshot.getFile().getPath();
             try {
-                byte[] content = Files.readAllBytes(path);
-                state = StoredFormats.decodeSnapshot(content);
-                lastEntry = StoredFormats.decodeLastEntry(content);
+                StoredFormats.SnapshotContent content = StoredFormats.readSnapshot(MoreFiles.asByteSource(path), appliedState.getState());
+                state = content.state();
+                lastEntry = content.lastEntry();
             } catch (IOException error) {
                 throw reportUnreadableData(path.toString(), error);
             }

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
@@ -41,6 +42,10 @@ final class RaftDirectory {
     private final Path snapshotDirectory;
     private final Path receivedConfigurationFile;
 
+    interface FileContent {
+        void writeTo(OutputStream output) throws IOException;
+    }
+
     RaftDirectory(ClusterConfig config) {
         root = config.getRaftDirectory().resolve(RatisServer.GROUP_ID.getUuid().toString());
         logDirectory = root.resolve("current");
@@ -71,14 +76,14 @@ final class RaftDirectory {
 
     /** Stores the configuration that comes with a leader's snapshot. Ratis does so only after it has dropped its log. */
     synchronized void storeReceivedConfiguration(LogEntryProto configuration) throws IOException {
-        writeAtomically(receivedConfigurationFile, configuration.toByteArray());
+        writeAtomically(receivedConfigurationFile, configuration::writeTo);
     }
 
-    static void writeAtomically(Path file, byte[] content) throws IOException {
+    static void writeAtomically(Path file, FileContent content) throws IOException {
         AtomicFileOutputStream output = new AtomicFileOutputStream(file.toFile());
         try {
-            output.write(content);
-        } catch (IOException error) {
+            content.writeTo(output);
+        } catch (IOException | RuntimeException error) {
             output.abort();
             throw error;
         }
@@ -117,7 +122,7 @@ final class RaftDirectory {
             Files.deleteIfExists(file);
         } else if (!latest.equals(stored)) {
             LOG.warn("Restoring {} from {}", file, receivedConfigurationFile);
-            writeAtomically(file, latest.get().toByteArray());
+            writeAtomically(file, latest.get()::writeTo);
         }
     }
 
@@ -145,7 +150,8 @@ final class RaftDirectory {
                     .getTerm());
         }
         LOG.warn("{} is incomplete; storing term {} of the last log entry in it", file, term);
-        writeAtomically(file, ("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8));
+        writeAtomically(
+                file, output -> output.write(("term=" + term + "\nvotedFor=\n").getBytes(StandardCharsets.UTF_8)));
     }
 
     private List<Path> listSnapshots() throws IOException {

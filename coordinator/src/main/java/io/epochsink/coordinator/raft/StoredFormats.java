@@ -1,20 +1,34 @@
 package io.epochsink.coordinator.raft;
 
+import com.google.common.hash.Hashing;
+import com.google.common.hash.HashingOutputStream;
+import com.google.common.io.ByteSource;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.WireFormat;
 import io.epochsink.coordinator.state.FormatVersions;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.cluster.EntryDigest;
 import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.Snapshot;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /** Encodes and verifies log entries and snapshots. */
 final class StoredFormats {
     /** The version of {@link LogBatch} and {@link Snapshot}. Their contents have versions of their own. */
     static final int FORMAT_VERSION = 1;
+
+    private static final int STATE_TAG = Snapshot.STATE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+
+    /** {@code lastEntry} is the last entry with records that {@code state} includes, unless an earlier release wrote it. */
+    record SnapshotContent(ClusterState state, Optional<EntryDigest> lastEntry) {}
 
     private StoredFormats() {}
 
@@ -37,41 +51,86 @@ final class StoredFormats {
         checkVersion("log record", record.getFormatVersion(), FormatVersions.LATEST);
     }
 
-    static byte[] encodeSnapshot(ClusterState state) {
-        return encodeSnapshot(state, Optional.empty());
+    /** Writes a {@link Snapshot} without a serialized copy of {@code state}, which can take much of the heap. */
+    static void writeSnapshot(ClusterState state, Optional<EntryDigest> lastEntry, OutputStream output)
+            throws IOException {
+        CodedOutputStream header = CodedOutputStream.newInstance(output);
+        header.writeUInt32(Snapshot.FORMAT_VERSION_FIELD_NUMBER, FORMAT_VERSION);
+        header.writeUInt32NoTag(STATE_TAG);
+        header.writeUInt32NoTag(state.getSerializedSize());
+        header.flush();
+        HashingOutputStream stateOutput = new HashingOutputStream(Hashing.crc32c(), output);
+        state.writeTo(stateOutput);
+        Snapshot.Builder trailer =
+                Snapshot.newBuilder().setStateCrc32C(stateOutput.hash().asInt());
+        lastEntry.ifPresent(trailer::setLastEntry);
+        trailer.build().writeTo(output);
     }
 
-    static byte[] encodeSnapshot(ClusterState state, Optional<EntryDigest> lastEntry) {
-        Snapshot.Builder snapshot =
-                Snapshot.newBuilder().setFormatVersion(FORMAT_VERSION).setState(state.toByteString());
-        lastEntry.ifPresent(snapshot::setLastEntry);
-        return snapshot.setStateCrc32C(computeChecksum(snapshot.build()))
-                .build()
-                .toByteArray();
-    }
-
-    static ClusterState decodeSnapshot(byte[] bytes) throws IOException {
-        Snapshot snapshot = Snapshot.parseFrom(bytes);
+    /**
+     * Reads a {@link Snapshot} as a stream, and parses its state only after that has matched its checksum.
+     *
+     * @param currentState stays in the heap meanwhile, so the result shares its equal slices
+     */
+    static SnapshotContent readSnapshot(ByteSource file, ClusterState currentState) throws IOException {
+        long tagOffset = 0;
+        long stateOffset;
+        long stateSize;
+        try (InputStream stream = file.openStream()) {
+            CodedInputStream input = CodedInputStream.newInstance(stream);
+            for (int tag = input.readTag(); tag != STATE_TAG; tag = input.readTag()) {
+                if (tag == 0 || !input.skipField(tag)) {
+                    throw new IOException("the snapshot has no state");
+                }
+                tagOffset = input.getTotalBytesRead();
+            }
+            stateSize = Integer.toUnsignedLong(input.readUInt32());
+            stateOffset = input.getTotalBytesRead();
+        }
+        Snapshot snapshot;
+        try (InputStream otherFields = ByteSource.concat(
+                        file.slice(0, tagOffset), file.slice(stateOffset + stateSize, Integer.MAX_VALUE))
+                .openStream()) {
+            snapshot = Snapshot.parseFrom(otherFields);
+        }
         checkVersion("snapshot", snapshot.getFormatVersion(), FORMAT_VERSION);
-        if (snapshot.getStateCrc32C() != computeChecksum(snapshot)) {
+        ByteSource stateBytes = file.slice(stateOffset, stateSize);
+        if (snapshot.getStateCrc32C() != stateBytes.hash(Hashing.crc32c()).asInt()) {
             throw new IOException("the snapshot does not match its checksum");
         }
-        ClusterState state = ClusterState.parseFrom(snapshot.getState());
+        ClusterState state = parseState(stateBytes, currentState);
         checkVersion("cluster state", state.getFormatVersion(), FormatVersions.LATEST);
-        return state;
+        return new SnapshotContent(
+                state, Optional.of(snapshot).filter(Snapshot::hasLastEntry).map(Snapshot::getLastEntry));
     }
 
-    /** Returns the last entry with records in the snapshot {@code bytes}, unless an earlier release wrote it. */
-    static Optional<EntryDigest> decodeLastEntry(byte[] bytes) throws IOException {
-        return Optional.of(Snapshot.parseFrom(bytes))
-                .filter(Snapshot::hasLastEntry)
-                .map(Snapshot::getLastEntry);
+    /** Parses one field at a time, so that only one job has a second copy of its slices. */
+    private static ClusterState parseState(ByteSource bytes, ClusterState currentState) throws IOException {
+        ClusterState.Builder state = ClusterState.newBuilder();
+        try (InputStream stream = bytes.openStream()) {
+            CodedInputStream input = CodedInputStream.newInstance(stream);
+            for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
+                UnknownFieldSet.Builder field = UnknownFieldSet.newBuilder();
+                field.mergeFieldFrom(tag, input);
+                ClusterState part = ClusterState.parseFrom(field.build().toByteString());
+                state.mergeFrom(part);
+                part.getJobsMap()
+                        .forEach((name, job) -> state.putJobs(
+                                name,
+                                shareSlices(job, currentState.getJobsOrDefault(name, JobState.getDefaultInstance()))));
+            }
+        }
+        return state.build();
     }
 
-    private static int computeChecksum(Snapshot snapshot) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(snapshot.getState().asReadOnlyByteBuffer());
-        return (int) checksum.getValue();
+    private static JobState shareSlices(JobState job, JobState currentJob) {
+        JobState.Builder shared = job.toBuilder();
+        for (int index = 0; index < Math.min(job.getSlicesCount(), currentJob.getSlicesCount()); index++) {
+            if (job.getSlices(index).equals(currentJob.getSlices(index))) {
+                shared.setSlices(index, currentJob.getSlices(index));
+            }
+        }
+        return shared.build();
     }
 
     private static void checkVersion(String subject, int version, int highestVersion) throws IOException {

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.ByteSource;
 import com.google.common.io.Resources;
 import com.google.protobuf.TextFormat;
 import io.epochsink.coordinator.state.ClusterTransitions;
@@ -35,7 +36,8 @@ class StoredFormatFixturesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void snapshotIsRead(int version) throws IOException {
-        assertThat(StoredFormats.decodeSnapshot(readFixture("snapshot-v" + version + ".bin")))
+        assertThat(StoredFormats.readSnapshot(ByteSource.wrap(readFixture("snapshot-v" + version + ".bin")), ClusterState.getDefaultInstance())
+                        .state())
                 .isEqualTo(readExpectedState(version));
     }
 

@@ -1,0 +1,15 @@
+# The Raft snapshot exhausted the heap
+
+**Found by** a tester (a model), on real processes with the default heap and no fault. With 110 jobs of 20,000 slices each, 590 MB were live, and the next snapshot ended the node.
+Once it had a snapshot of 352 MB, the node also ended at each start, so no job could be deleted.
+
+**Cause.** Writing held two serialized copies of the state, each in one array. Loading held the file and a copy of its state field, and parsed the file twice.
+
+**Fix.** The snapshot is written and read as a stream, with the same bytes as before. Loading reads the state twice, so that its checksum is verified before it is parsed.
+
+**A relative,** found by reading. A follower that installs a snapshot, or restarts its Ratis server, still holds its previous state, and a future retains the first state for the life of the process.
+The state is now parsed one job at a time, and takes the equal slices from the previous one. This has a unit test, and was not run at that size on a follower.
+
+**Open.** Nothing limits the slices of a cluster, so the state itself can fill the heap. A total would be a new stop for jobs, and must be equal on nodes with different heaps. The README lists it.
+
+**Tests.** In `StoredFormatsTest`: `snapshotIsWrittenWithoutASerializedCopy`, `installedSnapshotSharesTheEqualSlicesOfTheCurrentState`, and `streamedSnapshotEqualsTheSerializedMessage` for the format.

@@ -33,6 +33,14 @@ public final class CatalogScheduler {
 
     private static final int MAX_PRIORITIZED_REFUSAL_COUNT = 4;
 
+    /** A catalog may limit only some tables, so one that it has not refused needs no permit this long after its last call. */
+    private static final Duration MAX_UNREFUSED_CALL_INTERVAL = Duration.ofSeconds(7);
+
+    /** Above this {@link #refusalRatio}, such a table needs none at all. A limit of the whole catalog would soon refuse it too. */
+    private static final double MAX_SHARED_LIMIT_REFUSAL_RATIO = 0.4;
+
+    private static final double REFUSAL_RATIO_SMOOTHING_FACTOR = 1.0 / 32;
+
     private static final Duration SHARE_UPDATE_INTERVAL = Duration.ofSeconds(1);
 
     // Between these numbers of active tables on this node, the delay of optional work rises from 0 to its maximum.
@@ -67,6 +75,9 @@ public final class CatalogScheduler {
     private long shareNanos;
     private long lastCommitNanos;
 
+    /** The moving average of refusals per call during the current limit, over the tables that have been refused. */
+    private double refusalRatio;
+
     public CatalogScheduler(EventLoop loop) {
         this.loop = loop;
         alarm = new Alarm(loop, this::grantPermits);
@@ -94,6 +105,12 @@ public final class CatalogScheduler {
     public boolean checkPermit(String table, Alarm waiter) {
         TableCalls calls = callsByTable.get(table);
         if (calls == null || calls.hasPermit || !limitsTable(table)) {
+            return true;
+        }
+        if (!refusalNanosByTable.containsKey(table)
+                && (refusalRatio > MAX_SHARED_LIMIT_REFUSAL_RATIO
+                        || waiter.checkOrArmTimeout(calls.firstCallNanos, MAX_UNREFUSED_CALL_INTERVAL))) {
+            calls.waiters.remove(waiter);
             return true;
         }
         enqueueTable(calls);
@@ -148,7 +165,13 @@ public final class CatalogScheduler {
         if (calls == null || outcome instanceof CallOutcome.Failed) {
             return;
         }
-        if (!(outcome instanceof CallOutcome.Throttled)) {
+        boolean isRefused = outcome instanceof CallOutcome.Throttled;
+        if (!isLimited()) {
+            refusalRatio = 0;
+        } else if (refusalNanosByTable.containsKey(table)) {
+            refusalRatio += REFUSAL_RATIO_SMOOTHING_FACTOR * ((isRefused ? 1 : 0) - refusalRatio);
+        }
+        if (!isRefused) {
             calls.refusalCount = 0;
             calls.acceptedNanos = calls.firstCallNanos;
             queue.recordAcceptance();

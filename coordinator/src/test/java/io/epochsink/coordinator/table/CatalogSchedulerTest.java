@@ -9,6 +9,7 @@ import io.epochsink.testing.ManualEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,7 @@ class CatalogSchedulerTest {
     private final List<CatalogScheduler> schedulers =
             Stream.generate(() -> new CatalogScheduler(loop)).limit(3).toList();
     private final List<Table> tables = new ArrayList<>();
+    private final Random random = new Random(1);
     private TokenBucket catalogTokens = new TokenBucket(1e9, 1e9);
     private double allowedPerSecond = 1e9;
     private int acceptedCount;
@@ -31,6 +33,7 @@ class CatalogSchedulerTest {
         final CatalogScheduler scheduler = schedulers.get(tables.size() % schedulers.size());
         final Alarm alarm = new Alarm(loop, this::sendCall);
         boolean isAlwaysRefused;
+        double refusalProbability;
         long lastCallNanos;
         long maxGapMillis;
 
@@ -40,7 +43,7 @@ class CatalogSchedulerTest {
             }
             scheduler.recordCall(name);
             long startNanos = loop.getNanoTime();
-            if (isAlwaysRefused || !catalogTokens.tryAcquireTokens(1)) {
+            if (isAlwaysRefused || random.nextDouble() < refusalProbability || !catalogTokens.tryAcquireTokens(1)) {
                 refusedCount++;
                 scheduler.recordOutcome(name, new CallOutcome.Throttled(Duration.ZERO));
                 alarm.wakeAt(startNanos + RETRY_DELAY.toNanos());
@@ -129,6 +132,22 @@ class CatalogSchedulerTest {
         loop.advance(Duration.ofSeconds(60));
 
         assertThat(tables.get(9).maxGapMillis).isLessThan(5_000);
+    }
+
+    @Test
+    void tablesThatAreOftenRefusedDelayOthersOnlyAtFirst() {
+        startTables(48);
+        tables.subList(0, 30).forEach(table -> table.refusalProbability = 0.75);
+        List<Table> healthyTables = tables.subList(30, 48);
+
+        loop.advance(Duration.ofSeconds(30));
+        assertThat(healthyTables)
+                .allSatisfy(table -> assertThat(table.maxGapMillis).isLessThanOrEqualTo(7_000));
+
+        tables.forEach(table -> table.maxGapMillis = 0);
+        loop.advance(Duration.ofSeconds(60));
+        assertThat(healthyTables)
+                .allSatisfy(table -> assertThat(table.maxGapMillis).isEqualTo(1_000));
     }
 
     @Test

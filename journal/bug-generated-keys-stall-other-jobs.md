@@ -22,4 +22,4 @@ processor. In one run, the longest wait was 1.2 s. A smaller budget was rejected
 Two jobs with generated keys can still occupy both threads, and a process with 8 encoder threads or a heap below 256 MiB has no reserve.
 
 **Cost.** By calculation, a thread stages about 150 such records per epoch for a table of 1,000 fields, and hundreds of new keys in separate
-records take several schema changes.
+records take several schema changes. [A key whose name can get no column](bug-unusable-key-shortens-epochs.md) does not count against the budget.

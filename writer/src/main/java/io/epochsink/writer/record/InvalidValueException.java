@@ -11,6 +11,7 @@ public final class InvalidValueException extends Exception {
     private final DeadLetterReason type;
     private final transient @Nullable Field field;
     private final Remedy remedy;
+    private final transient @Nullable Target unknownKey;
 
     /** What could make the record valid, besides a new column or a mapping. */
     private enum Remedy {
@@ -32,10 +33,16 @@ public final class InvalidValueException extends Exception {
     }
 
     private InvalidValueException(DeadLetterReason type, String message, @Nullable Field field, Remedy remedy) {
+        this(type, message, field, remedy, null);
+    }
+
+    private InvalidValueException(
+            DeadLetterReason type, String message, @Nullable Field field, Remedy remedy, @Nullable Target unknownKey) {
         super(message, null, false, false);
         this.type = type;
         this.field = field;
         this.remedy = remedy;
+        this.unknownKey = unknownKey;
     }
 
     /** Returns the failure for a number that exceeds the range or the precision of {@code field}. */
@@ -52,6 +59,16 @@ public final class InvalidValueException extends Exception {
     /** Returns this failure as one that the versions of the record's registry subject could remove. */
     public InvalidValueException withMissingHistory() {
         return new InvalidValueException(type, String.valueOf(getMessage()), field, Remedy.SCHEMA_HISTORY);
+    }
+
+    /** Returns this failure as that of the JSON key {@code key}, which has no column. */
+    InvalidValueException withUnknownKey(Target key) {
+        return new InvalidValueException(type, String.valueOf(getMessage()), field, remedy, key);
+    }
+
+    /** Returns the argument of {@link #withUnknownKey}, or null. */
+    public @Nullable Target getUnknownKey() {
+        return unknownKey;
     }
 
     public static InvalidValueException ofMalformedRecord(String message) {

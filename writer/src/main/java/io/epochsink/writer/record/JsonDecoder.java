@@ -239,7 +239,8 @@ public final class JsonDecoder implements RecordDecoder {
             return;
         }
         if (hasScalar || !addsColumns || destination.declaration != null) {
-            throw target.createUnknownFieldFailure(Optional.empty());
+            InvalidValueException failure = target.createUnknownFieldFailure(Optional.empty());
+            throw addsColumns && target.failure() == null ? failure.withUnknownKey(target) : failure;
         }
         untypedTarget = target;
     }

@@ -26,7 +26,7 @@ final class ChangePlanner {
     /** The time to plan a record is proportional to the size of the schema. This allows about 150 records at 1,000 fields. */
     private static final long MAX_PLANNED_SCHEMA_BYTES = 8 << 20;
 
-    private record Trial(PayloadReader reader, RowBuilder row) {}
+    private record Trial(PayloadReader reader, RowBuilder row, TableBinder binder) {}
 
     private final JobBindings current;
     private final RowBuilder row;
@@ -134,6 +134,10 @@ final class ChangePlanner {
             if (!isRemediable(failure)) {
                 throw failure;
             }
+            Optional<InvalidValueException> keyNameFailure = trial.binder.findKeyNameFailure(failure);
+            if (keyNameFailure.isPresent()) {
+                throw keyNameFailure.get();
+            }
             plannedSchemaBytes += layout.getSchemaJson().length();
             RecordBinding binding =
                     trial.reader.findLastBinding(bytes, offset + length).orElseThrow(() -> failure);
@@ -149,7 +153,7 @@ final class ChangePlanner {
         RowBuilder trialRow = row.createTrialBuilder(SchemaParser.fromJson(layout.getSchemaJson()));
         JobBindings bindings = new JobBindings(
                 current.spec, current.format, layout, trialRow.getRoot(), current.binder.getLastFieldId());
-        return new Trial(new PayloadReader(bindings, trialRow), trialRow);
+        return new Trial(new PayloadReader(bindings, trialRow), trialRow, bindings.binder);
     }
 
     private static String getIfChanged(String requested, String existing) {

@@ -3,6 +3,7 @@ package io.epochsink.sources.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -241,13 +242,7 @@ class AddedColumnsTest extends RegistryTest {
 
     @Test
     void epochEndsWhenItsNewKeysExhaustThePlanningBudget() throws IOException {
-        FormatFixture job = new FormatFixture(
-                directory,
-                Map.of(),
-                IntStream.range(0, 1_000)
-                        .mapToObj(index -> "column_" + index + " long")
-                        .toArray(String[]::new));
-        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        FormatFixture job = createWideJob(1_000);
         job.expectsPartialEpoch = true;
         Map<Long, String> reasons = job.stageValues(IntStream.range(0, 1_000)
                         .mapToObj(index -> ("{\"key_" + index + "\": 1}").getBytes(UTF_8))
@@ -268,5 +263,40 @@ class AddedColumnsTest extends RegistryTest {
         job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
         byte[] value = ("{\"note\": null, \"" + key + "\": \"n/a\"}").getBytes(UTF_8);
         assertThat(job.stageValues(Collections.nCopies(1_000, value)).reasons()).hasSize(1_000);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"geo.latitude, engines could not read", "column_7, the table once had"})
+    void keyWhoseNameGetsNoColumnDoesNotShortenTheEpoch(String key, String obstacle) throws IOException {
+        FormatFixture job = createWideJob(900);
+        job.table.updateSchema(update -> update.deleteColumn("column_7"));
+        byte[] value = ("{\"column_0\": 1, \"" + key + "\": 2}").getBytes(UTF_8);
+
+        assertThat(job.stageValues(Collections.nCopies(1_000, value)).reasons().values())
+                .hasSize(1_000)
+                .allSatisfy(reason -> assertThat(reason).contains(key, obstacle));
+    }
+
+    @Test
+    void keyBeyondTheFieldLimitDoesNotShortenTheEpoch() throws IOException {
+        FormatFixture job = createWideJob(1_000);
+        job.expectsPartialEpoch = true;
+
+        Map<Long, String> reasons = job.stageValues(Collections.nCopies(1_000, "{\"key\": 1}".getBytes(UTF_8)))
+                .reasons();
+
+        KnownIssue.expectFailure(
+                "Under `add_column`, many bad records", () -> assertThat(reasons).hasSize(1_000));
+    }
+
+    private FormatFixture createWideJob(int columnCount) throws IOException {
+        FormatFixture job = new FormatFixture(
+                directory,
+                Map.of(),
+                IntStream.range(0, columnCount)
+                        .mapToObj(index -> "column_" + index + " long")
+                        .toArray(String[]::new));
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_ADD_COLUMN);
+        return job;
     }
 }

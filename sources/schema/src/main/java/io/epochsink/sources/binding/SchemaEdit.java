@@ -52,8 +52,7 @@ final class SchemaEdit {
     /** Adds a column for {@code field} to {@code struct}, or notes why {@code target} cannot have one. */
     void addColumn(Field struct, Member field, List<Struct> enclosing, Target target) {
         Optional<String> remedy = tryAddColumn(struct, field, enclosing)
-                .map(obstacle -> "it is not added because " + obstacle
-                        + "; add a column of another name, and map the field to it")
+                .map(SchemaEdit::describeRemedy)
                 .or(() -> Optional.of(
                         "the new columns would exceed " + MAX_FIELD_COUNT + " fields, or have ambiguous names"));
         explanations.put(
@@ -66,18 +65,29 @@ final class SchemaEdit {
         return explanations.getOrDefault(failure.getReason(), failure);
     }
 
-    /** Returns the obstacle, if there is one. */
-    private Optional<String> tryAddColumn(Field struct, Member field, List<Struct> enclosing) {
+    static String describeRemedy(String obstacle) {
+        return "it is not added because " + obstacle + "; add a column of another name, and map the field to it";
+    }
 
-        if (table.isPartitionName(struct, field.name())) {
+    /** Returns why {@code struct} gets no column {@code name}, whatever the record. */
+    static Optional<String> findNameObstacle(TableColumns table, Field struct, String name) {
+        if (table.isPartitionName(struct, name)) {
             return Optional.of("a partition field has that name");
         }
-        if (table.names.findFormerId(struct, field.name()) != null) {
+        if (table.names.findFormerId(struct, name) != null) {
             return Optional.of("the table once had that name");
         }
-        if (!SiblingNames.isPortable(field.name())
-                || (struct.isRoot() && MetadataColumnNames.isReserved(field.name()))) {
+        if (!SiblingNames.isPortable(name) || (struct.isRoot() && MetadataColumnNames.isReserved(name))) {
             return Optional.of("engines could not read a column of that name");
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the obstacle, if there is one. */
+    private Optional<String> tryAddColumn(Field struct, Member field, List<Struct> enclosing) {
+        Optional<String> nameObstacle = findNameObstacle(table, struct, field.name());
+        if (nameObstacle.isPresent()) {
+            return nameObstacle;
         }
         newColumns.setDepth(struct.isRoot() ? 0 : CharMatcher.is('.').countIn(struct.getPath()) + 1);
         try {

@@ -96,6 +96,16 @@ public final class TableBinder {
         return table.lastFieldId;
     }
 
+    /** Returns {@code failure} with its explanation, if its JSON key has a name that no new column can have. It binds nothing. */
+    public Optional<InvalidValueException> findKeyNameFailure(InvalidValueException failure) {
+        Target key = failure.getUnknownKey();
+        if (key == null || key.parent() == null) {
+            return Optional.empty();
+        }
+        return SchemaEdit.findNameObstacle(table, key.parent(), key.name())
+                .map(obstacle -> key.createUnknownFieldFailure(Optional.of(SchemaEdit.describeRemedy(obstacle))));
+    }
+
     /** Binds the values of {@code topic} that have {@code type}. */
     public RecordBinding bindRecord(SourceType type, String topic, SchemaHistory history) {
         return bindType(type, topic, history, valueTarget, addsColumns);

@@ -21,10 +21,10 @@ final class TableGauges {
     private static final List<Gauge> GAUGES = List.of(
             new Gauge(
                     "live_files", "The data and delete files of the current snapshot.", TableStatus::getLiveFileCount),
-            new Gauge("backlog_files", "Files that wait for their first compaction.", TableStatus::getBacklogFileCount),
+            new Gauge("backlog_files", "Files that are due for compaction.", TableStatus::getBacklogFileCount),
             new Gauge(
                     "backlog_age_seconds",
-                    "For how long the oldest file has waited for its first compaction.",
+                    "For how long the oldest file has been due for compaction.",
                     table -> table.getBacklogAgeMs() / 1_000),
             new Gauge("snapshots", "The snapshots in the table's metadata.", TableStatus::getSnapshotCount),
             new Gauge(

@@ -114,7 +114,11 @@ final class RewritePlanner {
                 .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
                 .toList();
         boolean hasManifestBacklog = countNewManifests(available) > CompactionPolicy.MAX_WAITING_NEW_MANIFESTS;
-        for (Batch batch : planBatches(available, policy, needsPurge)) {
+        List<Batch> batches = planBatches(available, policy, needsPurge);
+        Set<TrackedManifest> due =
+                batches.stream().flatMap(batch -> batch.inputs().stream()).collect(Collectors.toSet());
+        available.forEach(manifest -> manifest.setDue(due.contains(manifest), nowNanos));
+        for (Batch batch : batches) {
             boolean isMerge = batch.level() == CompactionStage.MERGED.getLevel();
             boolean keepsFiles = !settings.compactsFiles()
                     || batch.mode() == Batch.Mode.KEEP_FILES
@@ -189,15 +193,14 @@ final class RewritePlanner {
         return manifests.values().stream().anyMatch(TrackedManifest::hasFailed);
     }
 
-    /** The backlog is the new files, and the merged files that are overdue for their final encoding. */
+    /** The backlog is the new and the pending files, and the merged files that are due for their final encoding. */
     void populateStatus(TableStatus.Builder status, long nowNanos) {
         status.setLiveFileCount(manifests.values().stream()
                 .mapToLong(TrackedManifest::getFileCount)
                 .sum());
         for (TrackedManifest manifest : listManifests(false)) {
-            Duration age = manifest.getAge(nowNanos)
-                    .minus(manifest.stage == CompactionStage.NEW ? Duration.ZERO : maxMergedAge);
-            if (manifest.hasNewData() && !age.isNegative() && isRewritable(manifest)) {
+            Duration age = manifest.getBacklogAge(maxMergedAge, nowNanos);
+            if (manifest.isTransient() && !age.isNegative() && isRewritable(manifest)) {
                 status.setBacklogFileCount(status.getBacklogFileCount() + manifest.getFileCount())
                         .setBacklogAgeMs(Math.max(status.getBacklogAgeMs(), age.toMillis()));
             }

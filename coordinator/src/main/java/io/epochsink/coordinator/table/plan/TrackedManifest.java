@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.table.plan;
 
+import com.google.common.collect.Comparators;
 import io.epochsink.runtime.ExponentialBackoff;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.ManifestCounts;
@@ -8,6 +9,7 @@ import io.epochsink.table.v1.ManifestInfo;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A manifest of the head of {@code main}, and what rewrite planning has learned about it. */
 final class TrackedManifest {
@@ -39,6 +41,9 @@ final class TrackedManifest {
     private long retryNanos;
     private int failureCount;
 
+    /** Since when every plan has had a task for it; null if the last had none. */
+    private @Nullable Long dueNanos;
+
     TrackedManifest(ManifestInfo info, int level, ManifestAnalysis analysis, long nowNanos) {
         this.info = info;
         stage = CompactionStage.ofLevel(level);
@@ -52,6 +57,23 @@ final class TrackedManifest {
 
     Duration getAge(long nowNanos) {
         return Duration.ofNanos(nowNanos - firstSeenNanos);
+    }
+
+    void setDue(boolean isDue, long nowNanos) {
+        if (!isDue) {
+            dueNanos = null;
+        } else if (dueNanos == null) {
+            dueNanos = nowNanos;
+        }
+    }
+
+    /** Returns for how long this transient manifest has needed a rewrite. It is negative while merged files wait for more data. */
+    Duration getBacklogAge(Duration maxMergedAge, long nowNanos) {
+        if (stage != CompactionStage.MERGED) {
+            return getAge(nowNanos);
+        }
+        Duration overdueTime = getAge(nowNanos).minus(maxMergedAge);
+        return dueNanos == null ? overdueTime : Comparators.max(overdueTime, Duration.ofNanos(nowNanos - dueNanos));
     }
 
     /** Returns the age of the oldest unexamined delete that this delete manifest may hold. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
@@ -64,6 +65,30 @@ class RewritePlannerTest {
         assertThat(planAfter(Duration.ofSeconds(10)))
                 .map(RewriteTask::getInputsList)
                 .containsExactly(merged);
+    }
+
+    @Test
+    void mergedFilesAreABacklogWhileTheyAreDueForTheirFinalEncoding() {
+        addManifest(CompactionStage.MERGED.getLevel(), 100);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+        assertThat(getStatus().getBacklogFileCount()).isZero();
+
+        assertThat(planAfter(Duration.ofMinutes(1))).hasSize(1);
+        assertThat(planAfter(Duration.ofSeconds(5))).hasSize(1);
+        assertThat(getStatus().getBacklogFileCount()).isOne();
+        assertThat(getStatus().getBacklogAgeMs()).isEqualTo(5_000);
+
+        addManifest(CompactionStage.MERGED.getLevel(), 100);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+        assertThat(getStatus().getBacklogFileCount()).isZero();
+    }
+
+    @Test
+    void pendingFilesAreABacklog() {
+        addManifest(CompactionStage.PENDING.getLevel(), 100);
+
+        assertThat(planAfter(Duration.ZERO)).hasSize(1);
+        assertThat(getStatus().getBacklogFileCount()).isOne();
     }
 
     @Test
@@ -169,6 +194,12 @@ class RewritePlannerTest {
                 .isEmpty();
         assertThat(createRewrite(task, result.setPurgedRowCount(1)).findValidationError())
                 .isPresent();
+    }
+
+    private TableStatus getStatus() {
+        TableStatus.Builder status = TableStatus.newBuilder();
+        planner.populateStatus(status, nowNanos);
+        return status.build();
     }
 
     private List<RewriteTask> planAfter(Duration delay) {

@@ -4,22 +4,27 @@ import static io.epochsink.coordinator.state.ClusterTransitions.newRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AlterJob;
+import io.epochsink.protocol.v1.AppendSlices;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.CommitterRecord;
 import io.epochsink.protocol.v1.CoordinatorRecord;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.ExpireNode;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.NodeState;
 import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.Rebalance;
 import io.epochsink.protocol.v1.RegisterNode;
 import io.epochsink.protocol.v1.RoundId;
+import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SubmitJob;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterTransitionsTest {
@@ -103,6 +108,40 @@ class ClusterTransitionsTest {
                         .setCommitterRecord(
                                 CommitterRecord.newBuilder().setTable("events").setTerm(table.getTerm()))))
                 .contains("term has ended");
+    }
+
+    /** The slices of one such job take 5.5 MB of the default heap's 1,500 MB. */
+    @Test
+    void sliceIsRefusedOnceThoseOfAllJobsFillTheHeap() {
+        registerNodes("a");
+        assertThat(submitJob(createSpec(0).clearFixedSliceCount())).isEmpty();
+        JobState job = state.getJobsOrThrow("job0").toBuilder().setAdopted(true).build();
+        JobState fullJob = job.toBuilder()
+                .addAllSlices(IntStream.range(0, 20_000)
+                        .mapToObj(index -> Slice.newBuilder()
+                                .setName("n".repeat(135) + index)
+                                .build())
+                        .toList())
+                .build();
+        ClusterState.Builder fullState = state.toBuilder().putJobs("job0", job);
+        for (int index = 1; index < 300; index++) {
+            fullState.putJobs(
+                    "job" + index, fullJob.toBuilder().setSpec(createSpec(index).clearFixedSliceCount()).build());
+        }
+        state = fullState.build();
+
+        applyRecord(newRecord()
+                .setCoordinatorRecord(CoordinatorRecord.newBuilder()
+                        .setJob("job0")
+                        .setRound(RoundId.newBuilder()
+                                .setClusterUuid("cluster")
+                                .setTerm(job.getOwner().getTerm()))
+                        .setAppendSlices(AppendSlices.newBuilder()
+                                .addSlices(Slice.newBuilder().setName("slice")))));
+
+        KnownIssue.expectFailure(
+                "A cluster's jobs have millions of slices",
+                () -> assertThat(state.getJobsOrThrow("job0").getSlicesList()).isEmpty());
     }
 
     @Test

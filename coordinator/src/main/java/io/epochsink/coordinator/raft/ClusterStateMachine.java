@@ -221,7 +221,8 @@ final class ClusterStateMachine extends BaseStateMachine {
         if (snapshot != null) {
             Path path = snapshot.getFile().getPath();
             try {
-                StoredFormats.SnapshotContent content = StoredFormats.readSnapshot(MoreFiles.asByteSource(path), appliedState.getState());
+                StoredFormats.SnapshotContent content =
+                        StoredFormats.readSnapshot(MoreFiles.asByteSource(path), appliedState.getState());
                 state = content.state();
                 lastEntry = content.lastEntry();
             } catch (IOException error) {

@@ -36,7 +36,9 @@ class StoredFormatFixturesTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void snapshotIsRead(int version) throws IOException {
-        assertThat(StoredFormats.readSnapshot(ByteSource.wrap(readFixture("snapshot-v" + version + ".bin")), ClusterState.getDefaultInstance())
+        assertThat(StoredFormats.readSnapshot(
+                                ByteSource.wrap(readFixture("snapshot-v" + version + ".bin")),
+                                ClusterState.getDefaultInstance())
                         .state())
                 .isEqualTo(readExpectedState(version));
     }

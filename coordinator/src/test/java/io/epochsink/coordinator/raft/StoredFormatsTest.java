@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
-import com.sun.management.ThreadMXBean;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
@@ -14,9 +13,9 @@ import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -61,14 +60,16 @@ class StoredFormatsTest {
         ClusterState state = createStateWithSlices(IntStream.range(0, 20_000)
                 .mapToObj(index -> "n".repeat(140) + index)
                 .toList());
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        // The first call loads classes.
-        StoredFormats.writeSnapshot(state, Optional.empty(), OutputStream.nullOutputStream());
-        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        List<Integer> writeLengths = new ArrayList<>();
 
-        StoredFormats.writeSnapshot(state, Optional.empty(), OutputStream.nullOutputStream());
+        StoredFormats.writeSnapshot(state, Optional.empty(), new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                writeLengths.add(length);
+            }
+        });
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(state.getSerializedSize() / 4);
+        assertThat(Collections.max(writeLengths)).isLessThan(64 << 10);
     }
 
     @Test
@@ -116,7 +117,8 @@ class StoredFormatsTest {
     }
 
     private static ClusterState decodeSnapshot(byte[] bytes) throws IOException {
-        return StoredFormats.readSnapshot(ByteSource.wrap(bytes), ClusterState.getDefaultInstance()).state();
+        return StoredFormats.readSnapshot(ByteSource.wrap(bytes), ClusterState.getDefaultInstance())
+                .state();
     }
 
     private static ClusterState createStateWithSlices(List<String> sliceNames) {

@@ -126,7 +126,10 @@ class ClusterTransitionsTest {
         ClusterState.Builder fullState = state.toBuilder().putJobs("job0", job);
         for (int index = 1; index < 300; index++) {
             fullState.putJobs(
-                    "job" + index, fullJob.toBuilder().setSpec(createSpec(index).clearFixedSliceCount()).build());
+                    "job" + index,
+                    fullJob.toBuilder()
+                            .setSpec(createSpec(index).clearFixedSliceCount())
+                            .build());
         }
         state = fullState.build();
 

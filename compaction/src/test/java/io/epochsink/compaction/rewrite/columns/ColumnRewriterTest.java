@@ -124,7 +124,8 @@ class ColumnRewriterTest {
         Schema wide = createWideSchema();
         DataFile input = files.writeFile(createFormat(wide, Map.of()), createRowsWithOneLargeValue(wide, 15));
 
-        DataFile output = files.rewriteFiles(createFormat(wide, Map.of("write.metadata.metrics.default", "full")), input);
+        DataFile output =
+                files.rewriteFiles(createFormat(wide, Map.of("write.metadata.metrics.default", "full")), input);
 
         long boundBytes = Stream.concat(output.lowerBounds().values().stream(), output.upperBounds().values().stream())
                 .mapToLong(ByteBuffer::remaining)

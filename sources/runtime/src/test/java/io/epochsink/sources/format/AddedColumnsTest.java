@@ -286,7 +286,8 @@ class AddedColumnsTest extends RegistryTest {
                 .reasons();
 
         KnownIssue.expectFailure(
-                "Under `add_column`, many bad records", () -> assertThat(reasons).hasSize(1_000));
+                "Under `add_column`, many bad records",
+                () -> assertThat(reasons).hasSize(1_000));
     }
 
     private FormatFixture createWideJob(int columnCount) throws IOException {

@@ -24,6 +24,8 @@ These are the longest intervals between a table's accepted calls in seconds, in 
 The second row was the obvious fix. Under a shared limit some tables are never refused by chance, and took the others' share: 8 tables at 2 calls a second caused 6,385 refusals instead of 77.
 It failed two existing tests, and the row with 6 s failed one.
 
+In one run of the tester's case on real processes, the healthy tables had a median of 1.0 s and a maximum of 7.4 s.
+
 **Cost.** With 300 tables at 20 calls a second, the model has 3,133 refusals in two minutes instead of 2,533. A healthy table can still wait 7 s when the refusals begin, or for as long as their ratio stays below 40%.
 
 **Test.** `CatalogSchedulerTest.tablesThatAreOftenRefusedDelayOthersOnlyAtFirst`.

@@ -10,6 +10,9 @@ Once it had a snapshot of 352 MB, the node also ended at each start, so no job c
 **A relative,** found by reading. A follower that installs a snapshot, or restarts its Ratis server, still holds its previous state, and a future retains the first state for the life of the process.
 The state is now parsed one job at a time, and takes the equal slices from the previous one. This has a unit test, and was not run at that size on a follower.
 
-**Open.** Nothing limits the slices of a cluster, so the state itself can fill the heap. A total would be a new stop for jobs, and must be equal on nodes with different heaps. The README lists it.
+**Result.** The tester's case passed with 140 jobs, 835 MB of heap and a snapshot of 415 MB, and a copy of that directory started with the default heap. Once, on busy cores.
+
+**Open.** No entry is applied during a snapshot. At that size it took over 4 s there, so the node was briefly not ready.
+Nothing limits the slices of a cluster, so the state itself can fill the heap. A total would be a new stop for jobs, and must be equal on nodes with different heaps. The README lists it.
 
 **Tests.** In `StoredFormatsTest`: `snapshotIsWrittenWithoutASerializedCopy`, `installedSnapshotSharesTheEqualSlicesOfTheCurrentState`, and `streamedSnapshotEqualsTheSerializedMessage` for the format.

@@ -6,6 +6,7 @@ and status said that they needed a schema change.
 **Cause.** Each such record was bound to the schema again, which counts against the [planning budget](bug-generated-keys-stall-other-jobs.md).
 
 **Fix.** The failure of a JSON key names that key. If its name alone rules out a column, because engines cannot read it or a partition field or former column has it, the planner fails the record without binding it.
+The tester's 100,000 records then took 10 s and three epochs.
 
 A cache of the failures without a remedy was rejected. Their text truncates long names, and other obstacles depend on the rest of the record, so a valid record could have become a dead letter.
 

@@ -5,7 +5,9 @@ import com.google.common.collect.Multimaps;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.storage.StorageErrors;
 import io.epochsink.table.api.InvalidJobException;
+import io.epochsink.table.api.JobPosition;
 import io.epochsink.table.api.SliceKey;
+import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.ledger.BranchEndReader;
 import io.epochsink.table.ledger.JobRecord;
@@ -262,9 +264,12 @@ final class LostOffsetReader {
     private void readSavedRanges(String job) {
         if (!savedRangesByJob.containsKey(job) && !positionErrorsByJob.containsKey(job)) {
             try {
-                SavedPosition position = SavedPosition.of(
-                        store.readSavedPosition(job, table.findWatermark(job).orElseThrow()));
-                savedRangesByJob.put(job, streamRanges(job, position).toList());
+                Watermark watermark = table.findWatermark(job).orElseThrow();
+                JobPosition position = store.readSavedPosition(job, watermark);
+                // A job whose epochs were all rolled back has saved no record, and still continues after them.
+                SavedPosition saved =
+                        SavedPosition.of(watermark.mayHaveEpochsOnMain() ? position : position.withEmptyRanges());
+                savedRangesByJob.put(job, streamRanges(job, saved).toList());
             } catch (InvalidJobException lostEntry) {
                 positionErrorsByJob.put(job, lostEntry);
             }

@@ -178,6 +178,27 @@ class LostOffsetReaderTest extends SimulatedTableTest {
     }
 
     @Test
+    void jobWhoseEpochsWereAllRolledBackCoversNoLostOffsets() {
+        TestJob rolledBack = fixture.startJob(committer, TestJob.createSpec("earlier"));
+        long fenceId = fixture.loadTable().currentSnapshot().snapshotId();
+        commitEpoch(rolledBack, 0);
+        recordDeletion(rolledBack);
+        fixture.loadTable().manageSnapshots().rollbackTo(fenceId).commit();
+        assertThat(committer.acceptRollback(fenceId)).isEmpty();
+        String backup = backUpTable();
+        TestJob lost = startJob();
+        commitEpoch(lost, 0);
+        commitEpoch(lost, 0);
+        recordDeletion(lost);
+        commitEpoch(fixture.startJob(committer, TestJob.createSpec("successor")), SUCCESSOR_START_OFFSET);
+
+        restoreTable(backup);
+
+        assertThat(readLostOffsets("successor")).containsExactly(0L, 0L);
+        assertThat(readLostOffsets("parcels")).containsExactly(0L, 0L);
+    }
+
+    @Test
     void restoreFromBeforeACutoverLosesTheLastOffsetsOfThePredecessor() {
         TestJob predecessor = startJob();
         commitEpoch(predecessor, 0);

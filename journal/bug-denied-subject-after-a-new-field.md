@@ -9,3 +9,5 @@
 **Fix.** The check takes the record's final failure. It is skipped once an earlier record has requested a change: the trial then includes a layout that is not stored yet, and the epoch is decoded again anyway.
 
 **Tests.** `DeniedSubjectTest.replacedAvroFieldAfterANewFieldWaits` and `renamedProtobufFieldAfterANewFieldWaits`. Both failed with the earlier check.
+
+**Regression.** The epoch is [not always decoded again](bug-denied-subject-beside-a-deferred-change.md).

@@ -5,13 +5,20 @@ import io.epochsink.writer.staging.RecordEncoding;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A cursor over payloads of slice 0, whose offsets are their indexes. It is in this package to read their content. */
+/** A cursor over payloads whose offsets are their indexes. It is in this package to read their content. */
 public final class PayloadCursor implements RecordCursor {
     private final List<Payload> payloads;
+    private final int secondSliceIndex;
     private int index = -1;
 
     public PayloadCursor(List<Payload> payloads) {
+        this(payloads, payloads.size());
+    }
+
+    /** The payloads before {@code secondSliceIndex} are of slice 0, and the others of slice 1. */
+    public PayloadCursor(List<Payload> payloads, int secondSliceIndex) {
         this.payloads = payloads;
+        this.secondSliceIndex = secondSliceIndex;
     }
 
     @Override
@@ -21,7 +28,7 @@ public final class PayloadCursor implements RecordCursor {
 
     @Override
     public int getSlice() {
-        return 0;
+        return index < secondSliceIndex ? 0 : 1;
     }
 
     @Override

@@ -98,7 +98,7 @@ final class ChangePlanner {
         return Optional.of(createRequest());
     }
 
-    private SchemaChangeException createRequest() {
+    SchemaChangeException createRequest() {
         return new SchemaChangeException(
                 getIfChanged(requestedLayout.getSchemaJson(), current.layout.getSchemaJson()),
                 getIfChanged(requestedLayout.getFieldIdentities(), current.layout.getFieldIdentities()));

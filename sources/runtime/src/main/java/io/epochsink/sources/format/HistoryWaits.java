@@ -23,16 +23,19 @@ final class HistoryWaits {
         this.isEnabled = isEnabled;
     }
 
-    /** Throws if a permission could remove {@code failure}. The exception is unchecked, so the writer reads its source again. */
-    void checkFailure(WriterSchema schema, InvalidValueException failure) {
-        if (isEnabled
+    /** Returns whether the record must wait, because a permission could remove {@code failure}. */
+    boolean needsPermission(WriterSchema schema, InvalidValueException failure) {
+        return isEnabled
                 && failure.needsSchemaHistory()
-                && schema.registered().history().isDenied()) {
-            String reason = "the schema registry denies access to the subject of topic %s; permit it, or else: %s"
-                    .formatted(schema.topic(), failure.getMessage());
-            reasons.put(new Key(schema.topic(), schema.registered()), reason);
-            throw new IllegalStateException(reason);
-        }
+                && schema.registered().history().isDenied();
+    }
+
+    /** Returns the exception to throw. It is unchecked, so the writer reads its source again. */
+    IllegalStateException startWait(WriterSchema schema, InvalidValueException failure) {
+        String reason = "the schema registry denies access to the subject of topic %s; permit it, or else: %s"
+                .formatted(schema.topic(), failure.getMessage());
+        reasons.put(new Key(schema.topic(), schema.registered()), reason);
+        return new IllegalStateException(reason);
     }
 
     /** Returns why the values of {@code topic} with {@code schema} wait. A schema whose history has changed is another key. */

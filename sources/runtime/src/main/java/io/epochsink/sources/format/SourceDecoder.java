@@ -58,10 +58,14 @@ final class SourceDecoder implements RecordDecoder {
         try {
             decodeOrRequestChange(bytes, offset, length);
         } catch (InvalidValueException failure) {
-            // After a request the records are decoded again, and the requested layout can be the cause of this failure.
-            if (!planner.hasRequest()) {
-                reader.findLastSchema()
-                        .ifPresent(schema -> format.historyWaits().checkFailure(schema, failure));
+            Optional<JobBindings.WriterSchema> denied = reader.findLastSchema()
+                    .filter(schema -> format.historyWaits().needsPermission(schema, failure));
+            if (denied.isPresent()) {
+                // A requested layout can be the cause of this failure, so the record is decoded again once that is
+                // stored. The request may have been deferred, and then has truncated only its own slice.
+                throw planner.hasRequest()
+                        ? planner.createRequest()
+                        : format.historyWaits().startWait(denied.get(), failure);
             }
             // A later version can drop an alias, and this can be the only record that has it.
             Optional<JobBindings.WriterSchema> unchecked =

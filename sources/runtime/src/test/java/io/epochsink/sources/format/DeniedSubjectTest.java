@@ -52,6 +52,26 @@ class DeniedSubjectTest extends RegistryTest {
     }
 
     @Test
+    void replacedFieldWaitsBesideADeferredChangeOfAnotherPartition() throws IOException {
+        FormatFixture job = createJob("avro", Map.of(), "cents int");
+        byte[] original = registerAvro(CENTS).encodeRecord("{'cents': 5}");
+        job.listRows(original);
+        byte[] extended =
+                registerAvro(CENTS + ", {'name': 'note', 'type': 'string'}").encodeRecord("{'cents': 5, 'note': 'x'}");
+        byte[] replaced = registerAvro(AMOUNT).encodeRecord("{'amount': 7}");
+        job.startsRound = true;
+        job.expectsPartialEpoch = true;
+        job.secondSliceIndex = 2;
+
+        assertThat(job.listRows(original, extended, original, replaced)).hasSize(2);
+
+        job.secondSliceIndex = 1;
+        assertThatThrownBy(() -> job.stageValues(extended, replaced))
+                .rootCause()
+                .hasMessageContaining("denies access");
+    }
+
+    @Test
     void renamedProtobufFieldAfterANewFieldWaits() throws IOException {
         FormatFixture job = createJob("protobuf", Map.of(), "id long");
         job.listRows(registerProtobuf("message Event { Price price = 3; } message Price { int32 cents = 1; }")

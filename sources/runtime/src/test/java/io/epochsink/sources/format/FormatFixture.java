@@ -57,6 +57,10 @@ final class FormatFixture {
     int maxRequestCount = 3;
     /** Whether the epoch must leave some of the records to a later one. */
     boolean expectsPartialEpoch;
+    /** Whether each epoch is the first of its round, which defers a schema change after a slice's first record. */
+    boolean startsRound;
+    /** The index of the first record of partition 1. */
+    int secondSliceIndex = Integer.MAX_VALUE;
 
     private final String jobUuid = UUID.randomUUID().toString();
     final JobSpec.Builder spec = JobSpec.newBuilder().setName("parcels").setTable("test.parcels");
@@ -192,13 +196,16 @@ final class FormatFixture {
                 .setJobUuid(jobUuid)
                 .setSpec(spec)
                 .addSlices(Slice.newBuilder().setName(topic + "-0"))
+                .addSlices(Slice.newBuilder().setName(topic + "-1"))
+                .setResumeEpoch(startsRound ? epoch + 1 : 0)
                 .setLayout(table.createLayout(spec.getName())
                         .setDataLocation(directory.toString())
                         .setDeadLetterDataLocation(directory.toString()))
                 .build();
         StagedEpoch staged;
         try (ParquetEpochStager stager = ParquetEpochStager.create(Map.of(), formats)) {
-            StagingInput input = new StagingInput(payloads.size(), 1 << 20, () -> new PayloadCursor(payloads));
+            StagingInput input =
+                    new StagingInput(payloads.size(), 1 << 20, () -> new PayloadCursor(payloads, secondSliceIndex));
             staged = stager.stageEpoch(
                             new StagingRequest(align, 0, ++epoch, List.of(input), new StagingLimits(99, 1 << 20)))
                     .orTimeout(2, TimeUnit.MINUTES)

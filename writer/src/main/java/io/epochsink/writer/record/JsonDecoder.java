@@ -213,6 +213,7 @@ public final class JsonDecoder implements RecordDecoder {
         if (token == Token.NULL && key.nullFailure != null) {
             throw key.nullFailure;
         }
+        row.getPathProgress().addObject(key.enteredRoutes);
         readValue(key.destinations[0], token, row);
         for (int index = 1; index < key.destinations.length; index++) {
             reader.rewindTo(valueStart);
@@ -230,6 +231,10 @@ public final class JsonDecoder implements RecordDecoder {
             return;
         }
         boolean hasScalar = reader.skipValue(token);
+        if (hasScalar) {
+            // Like an object without the next name, a scalar or a list refutes the routes that continue in it.
+            row.getPathProgress().addObject(target.routes());
+        }
         InvalidValueException mappingFailure =
                 token == Token.ARRAY && hasScalar ? target.findItemMappingFailure(route -> true) : null;
         if (mappingFailure != null) {

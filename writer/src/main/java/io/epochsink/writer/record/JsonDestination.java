@@ -33,6 +33,8 @@ final class JsonDestination {
         final @Nullable Field scalarColumn;
         /** Null if the value may be null. */
         final @Nullable InvalidValueException nullFailure;
+        /** The result of {@link Target#listRoutesInFlattenedKey}. */
+        final List<Target.Route> enteredRoutes;
 
         final String name;
         /** Whether it takes a column or mapping that belongs to a key in another letter case, if the object has that key too. */
@@ -48,7 +50,9 @@ final class JsonDestination {
                 boolean isInexact,
                 JsonDestination[] destinations,
                 @Nullable InvalidValueException nullFailure,
+                List<Target.Route> enteredRoutes,
                 byte[] jsonBytes) {
+            this.enteredRoutes = enteredRoutes;
             this.name = name;
             this.isInexact = isInexact;
             this.destinations = destinations;
@@ -57,6 +61,7 @@ final class JsonDestination {
             Field only = (destinations.length == 1
                             && destinations[0].timeCount == null
                             && !destinations[0].refusesBase64
+                            && enteredRoutes.isEmpty()
                             && !isInexact)
                     ? destinations[0].column
                     : null;
@@ -75,7 +80,7 @@ final class JsonDestination {
     /** Also covers the events below this object, whose keys can be flattened into it. */
     final List<ChangeEventKeys.DeleteCheck> deleteChecks;
     /** Precedes the first key of an object. */
-    final Key start = new Key("", false, new JsonDestination[0], null, new byte[0]);
+    final Key start = new Key("", false, new JsonDestination[0], null, List.of(), new byte[0]);
 
     private final JsonBinding binding;
     private final UnmatchedKeys unmatchedKeys;
@@ -157,6 +162,7 @@ final class JsonDestination {
                     !exactNames.isEmpty(),
                     destinations,
                     name.equalsIgnoreCase("after") ? deleteEventFailure : null,
+                    target.listRoutesInFlattenedKey(name),
                     reader.copyBytesFrom(keyStart));
             int boundKeyCount = target.routes().size() + (column == null ? 0 : column.children.length);
             if (key.jsonBytes.length > MAX_CACHED_KEY_BYTES
@@ -171,7 +177,13 @@ final class JsonDestination {
 
     /** Returns {@code key} as it is resolved in an object with the keys {@code names}. */
     Key resolveBesideKeys(Key key, Set<String> names) throws InvalidValueException {
-        return new Key(key.name, false, resolveKey(key.name, names::contains), key.nullFailure, key.jsonBytes);
+        return new Key(
+                key.name,
+                false,
+                resolveKey(key.name, names::contains),
+                key.nullFailure,
+                key.enteredRoutes,
+                key.jsonBytes);
     }
 
     private JsonDestination[] resolveKey(String name, Predicate<String> hasKey) throws InvalidValueException {

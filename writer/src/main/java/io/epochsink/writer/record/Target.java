@@ -74,6 +74,26 @@ public record Target(
         return 0;
     }
 
+    /**
+     * Returns the rest of each route that continues in an object which the JSON key {@code key} flattens, as {@code "a.b"} does
+     * the object {@code a}, unless {@code key} takes that route.
+     */
+    List<Route> listRoutesInFlattenedKey(String key) {
+        List<Route> entered = new ArrayList<>();
+        for (Route route : routes) {
+            if (countNamesOfKey(route.names, key) > 0) {
+                continue;
+            }
+            for (int index = key.indexOf('.'); index >= 0; index = key.indexOf('.', index + 1)) {
+                int count = countNamesOfKey(route.names, key.substring(0, index));
+                if (count > 0 && count < route.names.size()) {
+                    entered.add(new Route(route.names.subList(count, route.names.size()), route.parent, route.column));
+                }
+            }
+        }
+        return entered;
+    }
+
     /** Returns the name under which {@link #adaptRoutes} asks whether an object has a value below the nested keys {@code names}. */
     static String formatNestedKey(List<String> names) {
         return String.join("\0", names);

@@ -34,6 +34,15 @@ class FoundMappingTest extends RegistryTest {
             amount             | value.a.b.cents    | {'a': {'b': null}};{'a': {}}                  | [HIDDEN 1]
             amount             | value.a.b.cents    | {'a': null};{'a': {'bb': {'cents': 5}}}       | [HIDDEN 2, REFUTED 2]
             amount             | value.a.b.cents    | {'a': {}}                                     | [REFUTED 2]
+            amount             | value.price.cents  | {'price': null};{'price': 1}                  | [HIDDEN 1, REFUTED 1]
+            amount             | value.id.cents     | {'id': null};{'id': 1}                        | [HIDDEN 1, REFUTED 1]
+            amount             | value.price.cents  | {'price': null};{'price': [{'cents': 1}]}     | [HIDDEN 1, REFUTED 1]
+            amount             | value.price.cents  | {'price': null};{'price': []}                 | [HIDDEN 1]
+            amount             | value.price.cnets  | {'price': null};{'price.cents': 1}            | [HIDDEN 1, REFUTED 1]
+            amount             | value.price.cents  | {'price.tax': 1};{'price.cents': 1}           | [FOUND 1]
+            amount             | value.price.cents  | {'price': null};{'prices.cents': 1}           | [HIDDEN 1]
+            amount             | value.a.b.cents    | {'a.b': null};{'a.c': 1}                      | [HIDDEN 1]
+            amount             | value.a.b.cnets    | {'a.b': null};{'a': {'b.cents': 1}}           | [HIDDEN 1, REFUTED 1]
             stops.element.town | value.stops.city   | {'stops': []}                                 | [HIDDEN 1]
             stops.element.town | value.stops.city   | {'stops': [null]}                             | [HIDDEN 1]
             stops.element.town | value.stops.city   | {'stops': []};{'stops': [{'ctiy': 'Bern'}]}   | [HIDDEN 1, REFUTED 1]
@@ -42,7 +51,8 @@ class FoundMappingTest extends RegistryTest {
             """)
     void jsonRecordsShowWhetherThePathExists(String column, String path, String records, String expectedEvidence)
             throws IOException {
-        FormatFixture job = createJob("json", Map.of(column, path), "amount long", "stops list<struct<town: string>>");
+        FormatFixture job =
+                createJob("json", Map.of(column, path), "id long", "amount long", "stops list<struct<town: string>>");
         job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
 
         assertThat(job.stageValues(encodeLines(records.replace(';', '\n'))).reasons())

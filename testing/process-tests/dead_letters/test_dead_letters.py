@@ -1,6 +1,7 @@
 """The dead-letter table and the replay. A record with the key `extra` is a dead letter."""
 
 import base64
+import json
 import random
 
 import pytest
@@ -96,3 +97,22 @@ def test_deleted_job_is_replayed_from_its_file(cluster, create_job):
     )
 
     assert job.read_rows() == [{"id": 1, "note": "late"}]
+
+
+def test_replay_refuses_a_misspelled_mapping_in_the_file_of_a_deleted_job(cluster, create_job):
+    job = create_job()
+    job.send_records({"id": 1, "cents": 7})
+    job.submit_job(columns={"id": "long", "amount": "long"})
+    require_rows(cluster, f"db.{DEAD_LETTERS}", 1)
+    cluster.run_command("job", "delete", "a", "--retire")
+
+    def replay_with_mapping(path):
+        job_file = cluster.directory / "a.yaml"
+        keys = json.loads(job_file.read_text()) | {"on_unknown_field": "ignore"}
+        keys["source"]["mapping"] = {"amount": path}
+        job_file.write_text(json.dumps(keys))
+        cluster.try_command("job", "replay-dead-letters", job_file, "--catalog-properties", cluster.properties_file)
+        return job.read_rows()
+
+    assert replay_with_mapping("value.cnets") == []
+    assert replay_with_mapping("value.cents") == [{"id": 1, "amount": 7}]

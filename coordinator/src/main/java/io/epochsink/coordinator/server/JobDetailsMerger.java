@@ -58,6 +58,7 @@ final class JobDetailsMerger {
                 .setSpec(job.getSpec())
                 .setAdopted(job.getAdopted())
                 .setFailure(job.getFailure())
+                .putAllFoundMappings(job.getFoundMappingsMap())
                 .build();
     }
 

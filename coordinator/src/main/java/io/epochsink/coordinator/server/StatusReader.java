@@ -90,7 +90,7 @@ final class StatusReader {
         }
         return jobs.stream()
                 .map(job -> {
-                    JobDetails.Builder summary = job.toBuilder();
+                    JobDetails.Builder summary = job.toBuilder().clearFoundMappings();
                     summary.getSpecBuilder()
                             .clearColumns()
                             .clearInitialColumns()

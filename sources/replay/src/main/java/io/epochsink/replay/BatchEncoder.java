@@ -39,8 +39,10 @@ final class BatchEncoder implements AutoCloseable {
      *
      * @param takenIndexes the records that it covers
      * @param refusedIndexes those of them that are in no file
+     * @param foundMappings the value of {@code Report.found_mappings}
      */
-    record EncodedBatch(BitSet takenIndexes, BitSet refusedIndexes, Map<Path, StagedFile> files) {}
+    record EncodedBatch(
+            BitSet takenIndexes, BitSet refusedIndexes, Map<Path, StagedFile> files, BitSet foundMappings) {}
 
     /** A dead letter, and the payload that its source would have logged. */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -93,7 +95,11 @@ final class BatchEncoder implements AutoCloseable {
             stager.awaitFileWrites();
         }
         Path stagingDirectory = Path.of(StagedFileNames.getStagingLocation(directory.toString(), align.getJobUuid()));
-        EncodedBatch batch = new EncodedBatch(new BitSet(), new BitSet(), new LinkedHashMap<>());
+        EncodedBatch batch = new EncodedBatch(
+                new BitSet(),
+                new BitSet(),
+                new LinkedHashMap<>(),
+                BitSet.valueOf(staged.foundMappings().toByteArray()));
         Map<Integer, Long> remainingCounts = new HashMap<>(staged.recordCounts());
         for (int index = 0; index < inputs.size(); index++) {
             batch.takenIndexes.set(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.DeadLetterReason;
@@ -45,6 +46,7 @@ final class Replay {
     }
 
     private final JobSpec spec;
+    private final RequiredMappings requiredMappings;
     private final ReplayTarget target;
     private final BatchEncoder encoder;
     private final boolean isDryRun;
@@ -59,8 +61,9 @@ final class Replay {
     /** The field identities that a dry run would have stored; empty for none. */
     private String plannedIdentities = "";
 
-    Replay(JobSpec spec, ReplayTarget target, BatchEncoder encoder, boolean isDryRun) {
-        this.spec = spec;
+    Replay(JobDetails job, ReplayTarget target, BatchEncoder encoder, boolean isDryRun) {
+        spec = job.getSpec();
+        requiredMappings = new RequiredMappings(job);
         this.target = target;
         this.encoder = encoder;
         this.isDryRun = isDryRun;
@@ -174,6 +177,7 @@ final class Replay {
     }
 
     private void saveBatch(BatchEncoder.EncodedBatch batch) throws IOException {
+        requiredMappings.checkBatch(batch);
         ReplayedOffsets offsets = new ReplayedOffsets();
         List<BatchEncoder.Input> remaining = new ArrayList<>();
         for (int index = 0; index < inputs.size(); index++) {

@@ -100,7 +100,8 @@ public final class ReplayCommand implements Callable<Integer> {
         try (AdminClient admin = connection.openForChange();
                 CatalogClient catalog = new CatalogClient(catalogProperties);
                 ObjectStorage sharedStorage = ObjectStorage.create(catalogProperties)) {
-            JobSpec spec = readSpec(admin);
+            JobDetails job = readJob(admin);
+            JobSpec spec = job.getSpec();
             ObjectStorage storage = sharedStorage.withProperties(
                     () -> catalog.getStorageProperties(TableDefinition.parseIdentifier(spec.getTable())));
             // First, because it follows the main table and so must not be the newer of the two.
@@ -114,17 +115,17 @@ public final class ReplayCommand implements Callable<Integer> {
             if (isListing) {
                 scan.forEachPass(letters -> printUnreplayed(letters, target, classifier));
             } else {
-                printResults(replayDeadLetters(spec, scan));
+                printResults(replayDeadLetters(job, scan));
             }
         }
         return 0;
     }
 
     /** The cluster has no definition of a deleted job. For any other, it has the current one. */
-    private JobSpec readSpec(AdminClient admin) {
+    private JobDetails readJob(AdminClient admin) {
         Optional<JobDetails> named = admin.findJob(jobNameOrFile);
         if (named.isPresent()) {
-            return named.get().getSpec();
+            return named.get();
         }
         Path file = Path.of(jobNameOrFile);
         checkArgument(
@@ -133,9 +134,8 @@ public final class ReplayCommand implements Callable<Integer> {
                 jobNameOrFile);
         JobSpec spec = JobFile.read(file).buildSpec(Instant.now());
         return admin.findJob(spec.getName())
-                .map(JobDetails::getSpec)
-                .filter(current -> current.getTable().equals(spec.getTable()))
-                .orElse(spec);
+                .filter(current -> current.getSpec().getTable().equals(spec.getTable()))
+                .orElseGet(() -> RequiredMappings.describeDeletedJob(spec));
     }
 
     private Predicate<DeadLetter> createFilter() {
@@ -218,7 +218,8 @@ public final class ReplayCommand implements Callable<Integer> {
                 SchemaFileTag.UNKNOWN_TEXT);
     }
 
-    private Multiset<Replay.Result> replayDeadLetters(JobSpec spec, PartitionedScan scan) throws IOException {
+    private Multiset<Replay.Result> replayDeadLetters(JobDetails job, PartitionedScan scan) throws IOException {
+        JobSpec spec = job.getSpec();
         SourceOptions source = SourceSpecs.parseOptions(spec.getSource());
         checkArgument(
                 source instanceof KafkaOptions || source instanceof JsonlOptions,
@@ -236,7 +237,7 @@ public final class ReplayCommand implements Callable<Integer> {
         try (BatchEncoder encoder = new BatchEncoder(spec, formats);
                 RecordRestorer restorer =
                         source instanceof KafkaOptions kafka ? new RecordRestorer(kafka, kafkaProperties) : null) {
-            Replay replay = new Replay(spec, scan.target(), encoder, isDryRun);
+            Replay replay = new Replay(job, scan.target(), encoder, isDryRun);
             scan.forEachPass(letters -> replay.replayDeadLetters(
                     letters,
                     scan.classifier(),

@@ -115,15 +115,16 @@ public final class MappingMatches {
         return hiddenNameCount + ":" + mapping.formatSource();
     }
 
-    /** The first records that count for a hidden path are those that have an object where its deepest null was. */
     private boolean isRefuted(JobState job, int index) {
         if (isFound(job, index)) {
             return false;
         }
         int hiddenNameCount = countHiddenNames(job, index);
-        return hiddenNameCount == 0
-                || IntStream.rangeClosed(1, hiddenNameCount)
-                        .anyMatch(count -> evidenceBits.get(PathEvidence.REFUTED.getBitIndex(index, count)));
+        BitSet withStoredNull = (BitSet) evidenceBits.clone();
+        if (hiddenNameCount > 0) {
+            withStoredNull.set(PathEvidence.HIDDEN.getBitIndex(index, hiddenNameCount));
+        }
+        return PathEvidence.isRefuted(withStoredNull, index);
     }
 
     public void populateStatus(JobState job, JobStatus.Builder status) {

@@ -81,8 +81,13 @@ final class IcebergMaintenanceStore implements MaintenanceStore {
 
     @Override
     public CompletableFuture<List<AdoptableTask>> listRewrites(TableView view) {
-        return executor.listTasks(((LoadedTable) view).getName())
+        LoadedTable table = (LoadedTable) view;
+        // A restore of the catalog can have undone the schema with which a task writes its outputs.
+        return executor.listTasks(table.getName())
                 .thenApply(tasks -> tasks.stream()
+                        .filter(listed -> listed.task()
+                                .getSchemaJson()
+                                .equals(table.getDataLayout().getSchemaJson()))
                         .map(listed -> new AdoptableTask(
                                 listed.task(),
                                 () -> trackRewrite(listed.adoption().get())))

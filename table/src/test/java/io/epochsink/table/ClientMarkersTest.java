@@ -155,6 +155,20 @@ class ClientMarkersTest extends SimulatedTableTest {
                 () -> assertThat(findValue(QUERY_ID, "a", EPOCH_ID)).contains("1"));
     }
 
+    @Test
+    void streamFindsItsBatchBehindAGapIfThatHasNoFiles() {
+        commitExternally(Map.of(QUERY_ID, "a", EPOCH_ID, "1"));
+        long expiredId = commitExternally(Map.of());
+        commitExternally(Map.of());
+        fixture.loadTable().expireSnapshots().expireSnapshotId(expiredId).commit();
+
+        committer.commitFence();
+
+        KnownIssue.expectFailure(
+                "Two Spark streams",
+                () -> assertThat(findValue(QUERY_ID, "a", EPOCH_ID)).contains("1"));
+    }
+
     /** Nessie shows only the head of {@code main}. */
     @Test
     void markerIsCopiedIfTheCatalogShowsNoHistory() {

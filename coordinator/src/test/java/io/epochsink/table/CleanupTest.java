@@ -2,6 +2,8 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.BuildResult;
@@ -10,6 +12,9 @@ import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.definition.TableDefinition;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -182,6 +187,34 @@ class CleanupTest extends MaintainedTableTest {
         SequencedTableTest.enableMaintenance(fixture.loadTable(), "epochsink.ledger-trimming.retention-ms", "0");
         waitUntilDeleted(List.of(entry), committer::loadTable);
         assertTableHolds(job);
+    }
+
+    /** The table has no earlier marker, so the first deletion is the sweep's. The planners get no load after the change. */
+    @Test
+    void noFileIsDeletedAfterGarbageCollectionIsTurnedOff() {
+        TestJob job = startJob();
+        SequencedTableTest.enableMaintenance(fixture.loadTable(), "epochsink.orphan-removal.enabled", "false");
+        committer.commitEpochs(job, 6);
+        Table table = fixture.loadTable();
+        List<String> manifestLists = fixture.listObjects(table.location() + "/metadata/epochsink/lists-");
+        // Storage reports times in whole seconds, and an orphan must be older than the marker.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1_100));
+        var hold = fixture.simulator.addFault(Fault.hold(Target.DELETE));
+        table.updateProperties().remove("epochsink.orphan-removal.enabled").commit();
+        TableFixture.repeatUntil(
+                "the sweep has reached an orphan", () -> committer.commitEpoch(job), () -> hold.getTriggerCount() > 0);
+
+        table.updateProperties().set("gc.enabled", "false").commit();
+
+        assertThat(manifestLists).allMatch(fixture::hasObject);
+        hold.close();
+        TableFixture.waitUntil(
+                "the sweep has deleted a file, or is off",
+                () -> !manifestLists.stream().allMatch(fixture::hasObject)
+                        || getPlanners().getStatus().getTasksList().toString().contains("gc.enabled"));
+        KnownIssue.expectFailure(
+                "`gc.enabled=false` is set, or the table is rolled back",
+                () -> assertThat(manifestLists).allMatch(fixture::hasObject));
     }
 
     private void commitPendingMaintenance() {

@@ -18,6 +18,8 @@ import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.v1.ManifestInfo;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -424,6 +426,28 @@ class CompactionDeletesTest extends CompactedTableTest {
         assertThat(fixture.listLiveFiles()).map(DataFile::location).contains(file.location());
     }
 
+    /** The delete file also has a key of null, so no data file under it is rewritten. */
+    @Test
+    void rowIsPurgedIfItsDroppedKeyColumnHasANull() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        Table table = fixture.loadTable();
+        table.updateSchema().makeColumnOptional("id").commit();
+        DataFile file = findFile(job.getLastStagedLocations().get(0));
+        Long erasedId = job.ids.remove(job.ids.size() - 6);
+        table.newRowDelta()
+                .addDeletes(writeEqualityDeletes(table, file, Arrays.asList(erasedId, null)))
+                .commit();
+        assertThat(fixture.readIds()).containsExactlyInAnyOrderElementsOf(job.ids);
+        table.updateSchema().deleteColumn("id").commit();
+
+        long storedRowCount = countRowsAfterFirstRewrite();
+
+        KnownIssue.expectFailure(
+                "Rows are erased by a delete file",
+                () -> assertThat(storedRowCount).isEqualTo(job.ids.size()));
+    }
+
     private long countRowsAfterFirstRewrite() {
         enableMaintenance();
         commitOneRewrite();
@@ -550,6 +574,27 @@ class CompactionDeletesTest extends CompactedTableTest {
         });
     }
 
+    @Test
+    void rewritesResumeIfALostOutputReturnsAfterARefusedReversal() throws IOException {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        BuildResult.Built request = buildFirstRewrite();
+        String lostLocation = listOutputs(".parquet").get(0);
+        byte[] content = fixture.storage.getObject(lostLocation);
+        fixture.storage.deleteObjects(List.of(lostLocation));
+        committer.sendRequest(request.request());
+        deleteFirstRow(job, findFile(lostLocation), ExternalDelete.POSITION);
+        TableFixture.repeatUntil(
+                "the reversal is refused",
+                committer::loadTable,
+                () -> getPlanners().getStatus().toString().contains("by position"));
+
+        fixture.storage.putObject(lostLocation, content);
+
+        commitRewritesUntil(job, () -> countDeleteFiles() == 0);
+        assertTableHolds(job);
+    }
+
     /** The rewrite's snapshot stays unreadable, so it expires before the audit. */
     private void assertRewriteIsReversed(TestJob job) {
         TableFixture.repeatUntil("the rewrite is reversed", this::sendMaintenanceRequest, this::hasReversal);
@@ -663,6 +708,11 @@ class CompactionDeletesTest extends CompactedTableTest {
     }
 
     private static DeleteFile writeEqualityDelete(Table table, DataFile file, @Nullable Long id) throws IOException {
+        return writeEqualityDeletes(table, file, Collections.singletonList(id));
+    }
+
+    private static DeleteFile writeEqualityDeletes(Table table, DataFile file, List<@Nullable Long> ids)
+            throws IOException {
         Schema schema = table.schema().select("id");
         EqualityDeleteWriter<Object> writer = startDeleteFile(table, file)
                 .rowSchema(schema)
@@ -670,9 +720,11 @@ class CompactionDeletesTest extends CompactedTableTest {
                 .equalityFieldIds(1)
                 .buildEqualityWriter();
         try (writer) {
-            GenericRecord key = GenericRecord.create(schema);
-            key.set(0, id);
-            writer.write(key);
+            for (Long id : ids) {
+                GenericRecord key = GenericRecord.create(schema);
+                key.set(0, id);
+                writer.write(key);
+            }
         }
         return writer.toDeleteFile();
     }

@@ -128,6 +128,9 @@ class EpochVerifierTest extends SequencedTableTest {
             assertThat(state.getCommitted().getEpoch()).isEqualTo(1);
             return state.getFailure().contains(location) || state.getPreparedCount() == 0;
         });
+        if (node.getState().getJobsOrThrow(job.getName()).getFailure().isEmpty()) {
+            assertThat(committer.loadWatermark(job).epoch()).isEqualTo(1);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.epochsink.knownissues.KnownIssue;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
 import org.apache.iceberg.PartitionStatistics;
 import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.PartitionStatsHandler;
+import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
@@ -43,7 +45,10 @@ class ErasedStatisticsTest extends SequencedTableTest {
                 () -> fixture.loadTable().snapshot(laterId) == null);
 
         assertThat(fixture.loadTable().snapshot(analyzedId)).isNull();
-        assertThat(fixture.loadTable().statisticsFiles()).isEmpty();
+        List<StatisticsFile> statistics = fixture.loadTable().statisticsFiles();
+        KnownIssue.expectFailure(
+                "Another client deletes or updates rows of an analyzed table",
+                () -> assertThat(statistics).isNotEmpty());
     }
 
     /** This is why expiry does not move statistics to a retained snapshot. */

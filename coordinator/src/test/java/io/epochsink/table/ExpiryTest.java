@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.protobuf.ByteString;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Checkpoint;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.table.api.CommitIntent;
@@ -227,7 +228,10 @@ class ExpiryTest extends MaintainedTableTest {
         TestJob job = startJobWithRefusedTag(24);
         Snapshot oldest = SnapshotUtil.oldestAncestor(fixture.loadTable());
         assertThat(Summaries.isOwnSnapshot(oldest)).isFalse();
-        assertThat(listSnapshotIds()).hasSize(25);
+        int snapshotCount = listSnapshotIds().size();
+        assertThat(snapshotCount).isEqualTo(25);
+        KnownIssue.expectFailure(
+                "The catalog refuses the tag", () -> assertThat(snapshotCount).isLessThanOrEqualTo(1 + 3));
 
         fixture.loadTable()
                 .expireSnapshots()

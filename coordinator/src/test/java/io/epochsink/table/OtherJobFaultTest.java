@@ -3,13 +3,20 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.SourceTimeEdit;
 import io.epochsink.protocol.v1.TableRequest;
+import io.epochsink.table.api.TableStore;
+import io.epochsink.table.api.Warehouse;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.SlowKeys;
 import io.epochsink.tablesim.api.Target;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.apache.iceberg.Schema;
@@ -155,6 +162,53 @@ class OtherJobFaultTest extends SequencedTableTest {
         fixture.loadTable().manageSnapshots().rollbackTo(snapshotId).commit();
         assertThat(committer.acceptRollback(snapshotId)).isEmpty();
         assertThat(committer.loadTable().hasEpochSince("parcels", "other")).isFalse();
+    }
+
+    /** The exception models a defect that only the state of {@code other} reaches, in every term. */
+    @Test
+    void repeatingExceptionOfAnotherJobStopsNoEpoch() {
+        node.close();
+        TestJob other = fixture.startJob(committer, TestJob.createSpec("other"));
+        PreparedEpoch failingEpoch = other.prepareEmptyEpoch();
+        JobState otherState = TestNode.createState(other).getJobsOrThrow("other").toBuilder()
+                .clearCommitted()
+                .addPrepared(failingEpoch)
+                .build();
+        node = new TestNode(
+                createWarehouseThatThrowsFor(failingEpoch),
+                node.getState().toBuilder().putJobs("other", otherState).build());
+        long firstFailedTerm = waitForInternalError();
+
+        node.addPreparedEpochs(job, job.prepareEpoch());
+        TableFixture.waitUntil(
+                "the epoch is saved, or three more terms have ended",
+                () -> getPreparedCount() == 0 || node.getTableStatus().getTerm() > firstFailedTerm + 3);
+
+        KnownIssue.expectFailure(
+                "A defect makes the committer throw",
+                () -> assertThat(getPreparedCount()).isZero());
+    }
+
+    /** Returns the committer's term. */
+    private long waitForInternalError() {
+        TableFixture.waitUntil(
+                "the status names the exception",
+                () -> node.getTableStatus().getBlockedBy().contains("injected exception"));
+        return node.getTableStatus().getTerm();
+    }
+
+    private Warehouse createWarehouseThatThrowsFor(PreparedEpoch epoch) {
+        return Reflection.newProxy(Warehouse.class, (warehouse, warehouseMethod, warehouseArguments) -> {
+            Object result = warehouseMethod.invoke(fixture.warehouse, warehouseArguments);
+            return result instanceof TableStore store
+                    ? Reflection.newProxy(TableStore.class, (proxy, method, arguments) -> {
+                        if (arguments != null && Arrays.asList(arguments).contains(epoch)) {
+                            throw new IllegalStateException("injected exception");
+                        }
+                        return method.invoke(store, arguments);
+                    })
+                    : result;
+        });
     }
 
     private int getPreparedCount() {

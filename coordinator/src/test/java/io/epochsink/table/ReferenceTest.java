@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitIntent;
@@ -204,6 +205,22 @@ class ReferenceTest extends MaintainedTableTest {
         committer.commitEpochs(job, 8);
 
         assertThat(fixture.loadTable().refs()).doesNotContainKeys(NAME, "retained");
+    }
+
+    /** Only a catalog with a metadata log lets the next request restore the retention. */
+    @Test
+    void requestInFlightKeepsANewRetentionOfMain() {
+        fixture.loadTable()
+                .manageSnapshots()
+                .setMinSnapshotsToKeep("main", 1_000)
+                .commit();
+
+        committer.sendRequest(expiringRequest);
+
+        SnapshotRef main = fixture.loadTable().refs().get("main");
+        KnownIssue.expectFailure(
+                "The retention of `main` is changed",
+                () -> assertThat(main.minSnapshotsToKeep()).isEqualTo(1_000));
     }
 
     @ParameterizedTest

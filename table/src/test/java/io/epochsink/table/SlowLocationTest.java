@@ -3,6 +3,7 @@ package io.epochsink.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.parquet.ColumnBatch;
 import io.epochsink.parquet.ParquetLayout;
 import io.epochsink.parquet.RowBlockCodec;
@@ -18,11 +19,14 @@ import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.TableSimClient;
 import io.epochsink.tablesim.api.Target;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -68,6 +72,28 @@ class SlowLocationTest extends SimulatedTableTest {
         assertThat(committer.findMissingFile(epochs)).isEmpty();
         committer.commitEpoch(job);
         assertTableHolds(job, INLINE_ID);
+    }
+
+    @Test
+    void epochIsPreparedWhileItsLedgerDirectoryIsSlow() throws Exception {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        String directory = Ledger.openAt(fixture.storage, Ledger.getEntryLocation(job.getCheckpoint()))
+                .getDirectory();
+        CompletedEpoch epoch = job.stageEpoch(3, false);
+        CompletableFuture<PreparedEpoch> prepared;
+
+        try (var hold = fixture.simulator.addFault(
+                Fault.hold(Target.PUT).forSubstring(directory.replaceFirst("s3://[^/]+/", "")))) {
+            prepared = fixture.warehouse.writeEpoch(epoch);
+            hold.waitUntilTriggered(2, TableFixture.TIMEOUT);
+
+            KnownIssue.expectFailure(
+                    "The storage partition of a job's ledger directory is slow",
+                    () -> assertThat(prepared).succeedsWithin(Duration.ofSeconds(1)));
+        }
+
+        assertThat(prepared).succeedsWithin(TableFixture.TIMEOUT);
     }
 
     private void publishDeadLetters(TestJob job) {

@@ -15,6 +15,7 @@ import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.JobStatusOrBuilder;
 import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.TableStatus;
 import java.util.List;
 import java.util.Optional;
@@ -101,6 +102,10 @@ final class JobDetailsMerger {
         boolean isStopped = job.getPaused() || Jobs.isFailed(job);
         if (reported.isEmpty()) {
             if (!isStopped) {
+                if (job.getRoundStatus() == RoundStatus.ROUND_STATUS_ASSIGNED) {
+                    // No round is open, and only the owner knows whether it still closes epochs.
+                    replicated.setPhase("unknown");
+                }
                 Blockers.appendBlocker(
                         replicated,
                         BlockerCause.COORDINATOR.createBlocker(describeSilence("job's coordinator", job.getOwner())));

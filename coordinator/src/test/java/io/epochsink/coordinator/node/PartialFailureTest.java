@@ -8,6 +8,7 @@ import io.epochsink.coordinator.job.TestJob;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.DeadLetterDrains;
 import io.epochsink.coordinator.state.Transition;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.ApplyResult;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
@@ -49,6 +50,7 @@ class PartialFailureTest {
     private final Set<String> disconnectedNodeIds = new HashSet<>();
     private final Set<String> hungNodeIds = new HashSet<>();
     private final Set<String> readOnlyTables = new HashSet<>();
+    private final Map<String, String> readOnlyTableByNodeId = new HashMap<>();
     private final Set<String> everIsolatedNodeIds = new HashSet<>();
     private final Map<String, Long> lastUploadNanos = new HashMap<>();
     private final Random random = new Random(1);
@@ -181,6 +183,31 @@ class PartialFailureTest {
         assertThat(getOwnerId()).isNotEqualTo("a");
         loop.advance(Duration.ofMinutes(20));
         assertThat(everIsolatedNodeIds).containsExactly("a");
+    }
+
+    @Test
+    void nodeThatCannotWriteOneTableKeepsTheJobsOfAnother() {
+        String table = addTables(1).get(0);
+        readOnlyTableByNodeId.put("a", table);
+
+        loop.advance(Duration.ofSeconds(11));
+
+        assertThat(state.getJobsOrThrow(table).getOwner().getNodeId()).isNotEqualTo("a");
+        KnownIssue.expectFailure(
+                "A coordinator may not write to one table",
+                () -> assertThat(getOwnerId()).isEqualTo("a"));
+    }
+
+    @Test
+    void failoverBesideSlowUploadsTakesAFewOfThem() {
+        uploadLatency = Duration.ofSeconds(7);
+        readOnlyNodeIds.add("a");
+
+        loop.advance(uploadLatency.multipliedBy(4));
+
+        KnownIssue.expectFailure(
+                "A coordinator cannot upload, and the uploads of the others are slow",
+                () -> assertThat(getOwnerId()).isNotEqualTo("a"));
     }
 
     @ParameterizedTest
@@ -362,7 +389,8 @@ class PartialFailureTest {
         return !readOnlyNodeIds.contains(nodeId)
                 && !disconnectedNodeIds.contains(nodeId)
                 && !hungNodeIds.contains(nodeId)
-                && !readOnlyTables.contains(table);
+                && !readOnlyTables.contains(table)
+                && !table.equals(readOnlyTableByNodeId.get(nodeId));
     }
 
     private CompletableFuture<Void> createSlowUpload() {

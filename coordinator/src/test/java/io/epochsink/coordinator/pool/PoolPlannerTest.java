@@ -2,6 +2,7 @@ package io.epochsink.coordinator.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -47,6 +48,27 @@ class PoolPlannerTest {
                 .containsExactly(134, 134, 132);
         assertThat(pool.runSeconds(300)).isEqualTo(1);
         assertThat(pool.listProcesses("parcels")).hasSize(1);
+    }
+
+    /** The paused fraction is below that at which a process gives up its work. */
+    @Test
+    void processWithoutSpareCpuTimeReplacesFewerLostWriters() {
+        pool.addProcesses(4, "", job -> true);
+        pool.addJob("parcels", 300, 0.4);
+        pool.runSeconds(10);
+        List<PoolProcess> lost = pool.listProcesses("parcels");
+        assertThat(lost).hasSize(1);
+        PoolProcess saturated = pool.processes.get(lost.contains(pool.processes.get(0)) ? 1 : 0);
+        pool.pausedFractions.put(saturated.name, 0.3f);
+        pool.runSeconds(10);
+
+        pool.processes.removeAll(lost);
+        pool.runSeconds(1);
+
+        assertThat(pool.countWriters("parcels")).isEqualTo(300);
+        KnownIssue.expectFailure(
+                "A third of the writers' machines fail at once",
+                () -> assertThat(saturated.getPlannedCount("parcels")).isLessThan(100));
     }
 
     @Test

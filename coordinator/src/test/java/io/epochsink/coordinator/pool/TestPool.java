@@ -48,6 +48,9 @@ final class TestPool {
     final List<PoolProcess> processes = new ArrayList<>();
     final Map<String, Double> coresByJob = new HashMap<>();
 
+    /** By process name, the share of the time in which its machine gave it no CPU. */
+    final Map<String, Float> pausedFractions = new HashMap<>();
+
     /** A load that cannot be divided. It is on the job's first process. */
     double hotSliceCores;
 
@@ -125,7 +128,9 @@ final class TestPool {
                         + (jobs.get(job).processes.get(0).equals(process) ? hotSliceCores : 0)));
         double overload = Math.max(
                 1, demands.values().stream().mapToDouble(cores -> cores).sum());
-        PoolOffer.Builder offer = PoolOffer.newBuilder().setCapacityCores(1);
+        PoolOffer.Builder offer = PoolOffer.newBuilder()
+                .setCapacityCores(1)
+                .setPausedFraction(pausedFractions.getOrDefault(process.name, 0f));
         process.plannedCounts.forEach((job, count) -> offer.addShares(JobShare.newBuilder()
                 .setJob(job)
                 .setWriterCount(count)

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.DrainNode;
 import io.epochsink.protocol.v1.LogRecord;
@@ -138,6 +139,20 @@ class LivenessPolicyTest {
         assertThat(state.getNodesMap()).containsKey("b");
         runTicks(300);
         assertThat(state.getNodesMap()).containsOnlyKeys("a", "c");
+    }
+
+    /** The shortage of CPU time silences node b before it can report a pause. */
+    @Test
+    void nodeWithoutCpuTimeKeepsItsJobsIfTheLeaderIsShortOfCpuToo() {
+        IDS.forEach(id -> applyRecord(TestCluster.createSubmission("job-" + id)));
+        assertThat(listOwnerIds()).contains("b");
+        pausedFractions.putAll(Map.of("a", 0.3f, "c", 0.3f));
+        behaviors.put("b", Behavior.SILENT);
+
+        runTicks(1_500);
+
+        KnownIssue.expectFailure(
+                "Coordinators get no CPU time", () -> assertThat(listOwnerIds()).contains("b"));
     }
 
     private List<String> listOwnerIds() {

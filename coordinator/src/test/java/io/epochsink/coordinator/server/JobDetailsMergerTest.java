@@ -11,9 +11,12 @@ import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.JobStatus;
 import io.epochsink.protocol.v1.LocalStatus;
 import io.epochsink.protocol.v1.Ownership;
+import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.TableStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobDetailsMergerTest {
     private static final JobState JOB = JobState.newBuilder()
@@ -38,6 +41,23 @@ class JobDetailsMergerTest {
 
         assertThat(status.getSavedEpoch()).isEqualTo(7);
         assertThat(status.getBlockedBy()).isEqualTo("The job's coordinator on node c0 does not answer");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "ROUND_STATUS_ASSIGNED, false, unknown",
+        "ROUND_STATUS_ASSIGNED, true, paused",
+        "ROUND_STATUS_OPEN, false, aligning"
+    })
+    void jobOfASilentOwnerIsNotAligningAfterItsRoundWasAssigned(
+            RoundStatus roundStatus, boolean isPaused, String expectedPhase) {
+        JobState job =
+                JOB.toBuilder().setRoundStatus(roundStatus).setPaused(isPaused).build();
+
+        JobStatus status =
+                new JobDetailsMerger(STATE, List.of()).mergeDetails(job, 0).getStatus();
+
+        assertThat(status.getPhase()).isEqualTo(expectedPhase);
     }
 
     @Test

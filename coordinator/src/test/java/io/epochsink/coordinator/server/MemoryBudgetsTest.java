@@ -2,6 +2,7 @@ package io.epochsink.coordinator.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import org.junit.jupiter.api.Test;
 
 class MemoryBudgetsTest {
@@ -29,6 +30,18 @@ class MemoryBudgetsTest {
         first.releaseBytes(160 * MIB);
 
         assertThat(fillBudget(first)).isEqualTo(160);
+    }
+
+    @Test
+    void twelveCertificatesLeaveMemoryForACallOfAnother() {
+        for (int index = 0; index < 12; index++) {
+            assertThat(fillBudget(memory.createBudget())).isLessThanOrEqualTo(160);
+        }
+
+        boolean isAcquired = memory.createBudget().tryAcquire(MIB);
+
+        KnownIssue.expectFailure(
+                "About ten certificates", () -> assertThat(isAcquired).isTrue());
     }
 
     private static int fillBudget(MemoryBudgets.Budget budget) {

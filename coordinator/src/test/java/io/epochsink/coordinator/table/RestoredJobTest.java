@@ -353,6 +353,25 @@ class RestoredJobTest {
         assertThat(getFailure()).isEmpty();
     }
 
+    /** The deleted job has committed last, and has read none of this job's offsets. */
+    @Test
+    void jobWithoutALaterEpochCommitsBesideAnUnreadableDeletedJob() {
+        JobState job = addPreparedEpoch(saveJob("job", 100, 200));
+        saveJob("deleted", 0, 100);
+        lastJob = "deleted";
+        readError = new IllegalStateException("Access denied");
+
+        for (int second = 0; second < 10; second++) {
+            planJobs(job);
+            loop.advance(Duration.ofSeconds(1));
+        }
+
+        assertThat(getFailure()).isEmpty();
+        KnownIssue.expectFailure(
+                "A deleted job's record or last ledger entry is unreadable",
+                () -> assertThat(intents).anyMatch(CommitIntent.Epochs.class::isInstance));
+    }
+
     @Test
     void jobOutlastsLoadsThatAreStaleForAMinute() {
         JobState.Builder job = saveJob("job", 0, 100).toBuilder();

@@ -4,10 +4,12 @@ import static io.epochsink.simulation.Scenario.countBranch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.Jobs;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.writer.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -160,6 +162,28 @@ class WriterFailureTest {
                     .filteredOn(writer -> writer.getState().equals("excluded"))
                     .hasSize(2)
                     .allMatch(writer -> writer.getWriterId().startsWith(broken.name));
+            scenario.world.network.unblock(broken.name, Network.STORE);
+        });
+    }
+
+    @Test
+    void writerThatStillCannotStageIsNotReadmitted() {
+        cluster.recordsPerSecond = 200;
+        cluster.run(scenario -> {
+            WriterMachine broken = scenario.world.writers.get(0);
+            BooleanSupplier isMember = () ->
+                    scenario.getJob().getMembersList().stream().anyMatch(member -> member.startsWith(broken.name));
+            scenario.world.network.block(broken.name, Network.STORE);
+            scenario.waitUntil(() -> !isMember.getAsBoolean());
+            scenario.waitForSavedEpochs(2);
+
+            for (int second = 0; second < 60 && !isMember.getAsBoolean(); second++) {
+                scenario.runSeconds(1);
+            }
+
+            KnownIssue.expectFailure(
+                    "A writer process cannot upload",
+                    () -> assertThat(isMember.getAsBoolean()).isFalse());
             scenario.world.network.unblock(broken.name, Network.STORE);
         });
     }

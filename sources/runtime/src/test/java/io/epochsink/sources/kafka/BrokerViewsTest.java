@@ -61,6 +61,18 @@ class BrokerViewsTest {
                 () -> assertThat(isConfirmed).isFalse());
     }
 
+    /** Broker 3 follows broker 1, and only the writer cannot reach it. */
+    @Test
+    void currentLeaderIsConfirmedBesideAnUnreachableFollower() {
+        MetadataResponse current = createResponse(1, 5, 1, 2, 3);
+
+        boolean isConfirmed = isConfirmed(Map.of(1, current, 2, current));
+
+        KnownIssue.expectFailure(
+                "A writer cannot reach an in-sync Kafka follower",
+                () -> assertThat(isConfirmed).isTrue());
+    }
+
     private static boolean isConfirmed(Map<Integer, MetadataResponse> responsesByBroker) {
         return new BrokerViews(responsesByBroker)
                 .confirmsLeader(TOPIC_ID.toString(), new TopicPartition("t", 0), Optional.of(5));

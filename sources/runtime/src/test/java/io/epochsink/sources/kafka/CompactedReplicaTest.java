@@ -118,9 +118,27 @@ class CompactedReplicaTest {
 
         Throwable error = catchThrowable(() -> appendBatch(nextBatch, 1));
 
+        assertThat(writer.getRecords()).map(record -> record.offset()).containsExactly(0L, 2L);
         KnownIssue.expectFailure(
                 "A Kafka broker loses a segment of a compacted topic",
                 () -> assertThat(error).isInstanceOf(SourceException.class));
+    }
+
+    /** Leader epoch 1 had only offset 1, which was compacted before the present leader copied the partition. */
+    @Test
+    void continuesOnARebuiltReplicaThatLacksALeaderEpochOfOnlyCompactedRecords() {
+        fetchRecord(0, PRODUCER_ID);
+        byte[] bytes = "{}".getBytes(StandardCharsets.UTF_8);
+        appendBatch(MemoryRecords.withIdempotentRecords(
+                1, Compression.NONE, PRODUCER_ID, (short) 0, 1, 1, new SimpleRecord(0, bytes, bytes)));
+
+        Throwable error = catchThrowable(
+                () -> slice.getTruncationCheck().checkEpochEnd(new EpochEnd(slice.getPartition(), 1, 2, 0, 2)));
+
+        assertThat(error).isInstanceOf(TruncationException.class);
+        KnownIssue.expectFailure(
+                "A replica of a compacted topic is rebuilt",
+                () -> assertThat(error).isNull());
     }
 
     private void rereadThrough(long lastOffset, long producerId) {
@@ -159,7 +177,10 @@ class CompactedReplicaTest {
     }
 
     private void appendBatch(MemoryRecords batch, long fetchOffset) {
-        PartitionData data = new PartitionData().setRecords(batch).setLastStableOffset(stableOffset);
+        PartitionData data = new PartitionData()
+                .setRecords(batch)
+                .setHighWatermark(stableOffset)
+                .setLastStableOffset(stableOffset);
         try (DecompressionBuffers buffers = new DecompressionBuffers();
                 PartitionRecords records = new PartitionRecords(slice.getPartition(), fetchOffset, data, buffers)) {
             assertThat(slice.appendRecords(records, new io.epochsink.writer.RecordBatch()))

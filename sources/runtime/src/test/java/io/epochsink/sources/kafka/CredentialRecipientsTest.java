@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.sources.schema.RegistryClient;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +36,16 @@ class CredentialRecipientsTest {
         Throwable refusal = catchThrowable(() -> properties.resolveBootstrapServers(Optional.of(jobServers)));
 
         assertThat(refusal == null).isEqualTo(isAllowed);
+    }
+
+    @Test
+    void jobMayNameOnlyConfiguredBrokersIfTheProcessHasNoCredentials() {
+        ClientProperties properties = new ClientProperties(Map.of("bootstrap.servers", "a:1"));
+
+        Throwable refusal = catchThrowable(() -> properties.resolveBootstrapServers(Optional.of("c:1")));
+
+        KnownIssue.expectFailure(
+                "A job names a broker or registry", () -> assertThat(refusal).isNotNull());
     }
 
     @ParameterizedTest

@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
 - [Where the fleet's time goes in 0.6.0](fleet-time.md)
+- [Open bugs that testers found in the latest fixes](open-finds-of-the-latest-fixes.md)
 - [Known issues that stored data cannot decide](undecidable-histories.md)
 - [A thousand jobs on a pool](thousand-jobs-on-a-pool.md)
 - [The runs behind the figures of 0.6.0](release-0.6.0-runs.md)
@@ -554,3 +555,13 @@ Each entry records one design decision: the problem, the options with their figu
 - [A retried PyIceberg commit on Nessie counted as a rollback](bug-retried-overwrite-counts-as-rollback.md)
 - [A paused job kept its pool from replacing lost writers](bug-stopped-job-blocks-pool.md)
 - [A leader with another catalog completed no pending command](bug-unregistered-leader-completes-no-command.md)
+- [A rewrite with an undone schema could be adopted after a restore](bug-adopted-rewrite-has-a-lost-schema.md)
+- [Status showed no compaction backlog while 46,000 files were due](bug-backlog-omits-due-files.md)
+- [A denied subject made dead letters beside a deferred schema change](bug-denied-subject-beside-a-deferred-change.md)
+- [Tables that the catalog often refused delayed the healthy ones](bug-often-refused-tables-delay-others.md)
+- [A replay saved nulls for a misspelled mapping](bug-replay-checks-no-mapping.md)
+- [A rolled-back job hid the offsets that a restore had lost](bug-rolled-back-job-covers-lost-offsets.md)
+- [After one null, only an object refuted a wrong mapping](bug-scalar-refutes-no-hidden-mapping.md)
+- [A job whose owner did not answer had the phase `aligning`](bug-silent-owner-shows-aligning.md)
+- [The Raft snapshot exhausted the heap](bug-snapshot-exhausts-the-heap.md)
+- [A key that could get no column shortened every epoch](bug-unusable-key-shortens-epochs.md)

@@ -21,3 +21,5 @@ Trimming the buffers alone was considered, and would have left files that no rew
 
 **Tests.** `LongBoundsTest`, `ParquetMergerTest`, and in `ColumnRewriterTest` `longValueIsNotRetainedAsABound` and `largeValuesInDifferentColumnsEndThePagesOfAllColumns`.
 The tester's case now ends with one final file, equal values and no exit.
+
+**A bug in the first fix,** which a tester (a model) showed on real processes: the prefix could end inside a character, so the coordinator refused an inline row group, and the job stopped. It now includes the rest of that character.

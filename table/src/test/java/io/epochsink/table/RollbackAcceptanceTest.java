@@ -14,6 +14,7 @@ import io.epochsink.table.metadata.MissingEpochs.Evidence;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.TableSimClient.FaultHandle;
 import io.epochsink.tablesim.api.Target;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -145,6 +146,36 @@ class RollbackAcceptanceTest extends SimulatedTableTest {
         assertThat(committer.acceptRollback(secondId)).contains("last moved to snapshot " + firstId);
         assertThat(committer.acceptRollback(firstId)).isEmpty();
         assertThat(listLostEpochs()).extracting(MissingEpochs::rowCount).containsExactly(12L);
+    }
+
+    /** Epochs 1 to 3 precede the first rollback, and epoch 4 follows its acceptance. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 0", "1, 1", "1, 2", "1, 3"})
+    void rollbackPastAnAcceptanceNamesAllAbsentEpochs(int firstTargetEpoch, int lastKeptEpoch) {
+        TestJob job = startJob();
+        List<Long> snapshotIds = new ArrayList<>(List.of(committer.loadTable().getHeadSnapshotId()));
+        for (int epoch = 1; epoch <= 3; epoch++) {
+            committer.commitEpoch(job);
+            snapshotIds.add(committer.loadTable().getHeadSnapshotId());
+        }
+        for (long targetId : List.of(snapshotIds.get(firstTargetEpoch), snapshotIds.get(lastKeptEpoch))) {
+            fixture.loadTable().manageSnapshots().setCurrentSnapshot(targetId).commit();
+            assertThat(committer.acceptRollback(targetId)).isEmpty();
+            if (job.getCheckpoint().getEpoch() == 3) {
+                committer.commitEpoch(job);
+            }
+        }
+
+        assertThat(listLostEpochs())
+                .containsExactly(new MissingEpochs(
+                        "parcels",
+                        job.getState().getUuid(),
+                        lastKeptEpoch + 1,
+                        4,
+                        Evidence.EXACT,
+                        6L * (4 - lastKeptEpoch)));
+        assertThat(committer.loadWatermark(job).mayHaveEpochsOnMain()).isEqualTo(lastKeptEpoch > 0);
+        assertThat(fixture.auditTable()).isEmpty();
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.epochsink.table.metadata.ManifestListHeader;
 import io.epochsink.table.metadata.MissingEpochs;
 import io.epochsink.table.metadata.MissingEpochs.Evidence;
 import io.epochsink.table.metadata.Summaries;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,10 +52,21 @@ record EpochLocator(ObjectStorage storage, MainHistory history) {
         }
         // The epoch before the first lost one, if every snapshot since the rollback's target is retained.
         long lastKeptEpoch = watermark.epoch() - 1;
+        // The ranges of the acceptances that were rolled back too. No ancestor of the watermark has their epochs.
+        List<MissingEpochs> gaps = new ArrayList<>();
         for (Snapshot snapshot : listAncestors(watermark.snapshot().snapshotId())) {
             if (Summaries.isOwnSnapshot(snapshot) && !history.needsAcceptance(snapshot.sequenceNumber())) {
-                return createRange(job, watermark, lastKeptEpoch, Evidence.EXACT);
+                // A later snapshot on main can have the epochs of a gap.
+                boolean isLatest =
+                        snapshot.sequenceNumber() == history.position().sequenceNumber();
+                if (!gaps.stream().allMatch(gap -> isLatest && gap.evidence() == Evidence.EXACT)) {
+                    break;
+                }
+                long keptEpoch =
+                        gaps.stream().mapToLong(gap -> gap.firstEpoch() - 1).reduce(lastKeptEpoch, Math::min);
+                return createRange(job, watermark, keptEpoch, Evidence.EXACT);
             }
+            gaps.addAll(listAcceptedRanges(snapshot, watermark.jobUuid()));
             lastKeptEpoch =
                     Math.min(lastKeptEpoch, Summaries.findEpoch(snapshot, job).orElse(Long.MAX_VALUE) - 1);
         }
@@ -78,6 +90,14 @@ record EpochLocator(ObjectStorage storage, MainHistory history) {
                 watermark,
                 retainedEpoch,
                 retainedEpoch == lastKeptEpoch ? Evidence.EXACT : Evidence.UNKNOWN_START);
+    }
+
+    private List<MissingEpochs> listAcceptedRanges(Snapshot snapshot, String jobUuid) {
+        return history.acceptances().rollbacks().stream()
+                .filter(rollback -> rollback.sequenceNumber() == snapshot.sequenceNumber())
+                .flatMap(rollback -> rollback.lostEpochs().stream())
+                .filter(range -> range.jobUuid().equals(jobUuid))
+                .toList();
     }
 
     private static MissingEpochs createRange(

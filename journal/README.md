@@ -121,6 +121,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
 - [Where the fleet's time goes in 0.6.0](fleet-time.md)
+- [A random test of the runbook's procedures](random-procedures.md)
 - [Open bugs that testers found in the latest fixes](open-finds-of-the-latest-fixes.md)
 - [Known issues that stored data cannot decide](undecidable-histories.md)
 - [A thousand jobs on a pool](thousand-jobs-on-a-pool.md)
@@ -565,3 +566,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [A job whose owner did not answer had the phase `aligning`](bug-silent-owner-shows-aligning.md)
 - [The Raft snapshot exhausted the heap](bug-snapshot-exhausts-the-heap.md)
 - [A key that could get no column shortened every epoch](bug-unusable-key-shortens-epochs.md)
+- [A rollback past an acceptance named too few lost epochs](bug-rollback-past-an-acceptance.md)

@@ -14,4 +14,6 @@ and the first acceptance no longer counted, because `main` did not descend from 
 
 **Test.** Three of the five cases of `RollbackAcceptanceTest.rollbackPastAnAcceptanceNamesAllAbsentEpochs` failed before the fix.
 
+On separate processes, release 0.5.0 named 10 of 110 lost rows, and its audit failed the table. With the fix it names all 110, and the audit prints `NOT VERIFIED`.
+
 **Cost.** None; the walk runs only for a job whose watermark is not on `main`. An acceptance that is already stored keeps its range.

@@ -23,7 +23,8 @@ offsets, so a missing row needs no timeout. A rollback resets the records that `
 
 The default seeds are 1, 18 and 60, with 4 steps each. They take 27 s on 4 cores, of which about 12 s are the broker's start and class loading.
 
-**On this release** it found [too few lost epochs after a second rollback](bug-rollback-past-an-acceptance.md). No row was lost or doubled in 39 seeds of 8 steps and 24 of 14 steps.
+**On this release** it found [too few lost epochs after a second rollback](bug-rollback-past-an-acceptance.md). Of 91 further seeds of 8 or 14 steps, 88 passed, two met a correct stop that the operator lacked, and seed 205
+[doubled rows](bug-resumed-successor-is-repeated.md).
 The default seeds passed 30 repetitions each beside a build.
 
 **Wrong guesses.**

@@ -44,6 +44,9 @@ public final class WriterLog {
     private final NavigableMap<Integer, SliceAppender> appenders = new TreeMap<>();
     private final RevokedRecords revokedRecords = new RevokedRecords();
     private volatile boolean isStopped;
+    /** Refuses appends as a full log does, while {@link #discardRecords} deletes files. */
+    private boolean isDiscarding;
+
     private boolean hasOldRecords;
     /** Not every release of memory is signalled, so each save and check lets the sources retry. */
     private boolean isWaitingForSharedMemory;
@@ -206,16 +209,24 @@ public final class WriterLog {
     }
 
     /**
-     * Revokes and returns all appenders, and deletes all records. It waits for the deletion of their files, which a restart
-     * would otherwise replay. See journal/bug-discarded-log-replayed.md.
+     * Deletes all records, and then revokes and returns all appenders. A source takes the revocation as proof that no restart
+     * replays the records, so it follows the deletion of their files. See journal/bug-discarded-log-replayed.md.
      */
     public List<SliceAppender> discardRecords() {
-        List<SliceAppender> revoked;
         synchronized (this) {
-            revoked = revokeAppenders();
+            isDiscarding = true;
+            store.sealActiveSegment();
             store.deleteSegments(segment -> true);
         }
-        files.writeFrames(0);
+        List<SliceAppender> revoked;
+        try {
+            files.writeFrames(0);
+        } finally {
+            synchronized (this) {
+                isDiscarding = false;
+                revoked = revokeAppenders();
+            }
+        }
         return revoked;
     }
 
@@ -276,6 +287,9 @@ public final class WriterLog {
             int length) {
         checkArgument(
                 position.endFingerprint() >= 0, "Cannot append the negative fingerprint %s", position.endFingerprint());
+        if (isDiscarding) {
+            return false;
+        }
         boolean hasSharedMemory = spiller.hasSpace(this, appender.logBytes, appenders.size(), length);
         isWaitingForSharedMemory |= !hasSharedMemory;
         if (!hasSharedMemory || !capacity.hasSpace(store, appender, appenders.size(), length)) {

@@ -222,6 +222,25 @@ class LogSpillerTest {
         assertThat(restarted.appenders().get(0).getNextOffset()).isEqualTo(10);
     }
 
+    @Test
+    void discardRevokesAnAppenderOnlyAfterItsFilesAreDeleted() {
+        appendUntil(appender, 100);
+        fixture.log.sync();
+        List<AppendStatus> statuses = new ArrayList<>();
+        disk.beforeDelete = () -> {
+            assertThat(appender.isClosed()).isFalse();
+            statuses.add(appender.tryAdvance(200));
+        };
+
+        fixture.log.discardRecords();
+
+        assertThat(statuses).containsOnly(AppendStatus.LOG_FULL);
+        assertThat(appender.isClosed()).isTrue();
+        assertThat(appender.whenWritable()).isDone();
+        assertThat(fixture.rewind(Map.of(0, 0L)).appenders().get(0).tryAdvance(1))
+                .isEqualTo(AppendStatus.APPENDED);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 9, 10})
     void appendThatRunsOutOfHeapLeavesNoPartialRecord(int failingAllocation) throws IOException {

@@ -14,6 +14,7 @@ public final class MemoryLogDisk implements LogDisk {
 
     public int syncCount;
     Runnable beforeAppend = () -> {};
+    Runnable beforeDelete = () -> {};
 
     public long getUsedBytes() {
         return files.values().stream().mapToLong(bytes -> bytes.length).sum();
@@ -50,6 +51,7 @@ public final class MemoryLogDisk implements LogDisk {
 
     @Override
     public void delete(String name) {
+        beforeDelete.run();
         files.remove(name);
     }
 

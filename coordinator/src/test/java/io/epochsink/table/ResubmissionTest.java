@@ -334,6 +334,43 @@ class ResubmissionTest extends SimulatedTableTest {
         assertThat(fixture.auditTable()).isEmpty();
     }
 
+    @Test
+    void jobThatIsResumedAfterAnUndoneRollbackStopsItsPredecessor() {
+        TestJob first = startKafkaJob("first");
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(first);
+        long headId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        TestJob second = startKafkaJob("second");
+        committer.commitEpoch(second);
+        fixture.loadTable().manageSnapshots().setCurrentSnapshot(headId).commit();
+        assertThat(committer.acceptRollback(headId)).isEmpty();
+        second.changeState(state -> state.addSlices(
+                Slice.newBuilder().setName("t-2").setIdentity(TOPIC_ID).setStartOffset(7)));
+
+        JobState resumed = resumeJob(second);
+        second.changeState(state ->
+                state.clearSlices().addAllSlices(resumed.getSlicesList().subList(0, 2)));
+        committer.commitEpoch(second);
+
+        assertThat(submitJob(first).getFailure()).contains("job second has taken over at offset 3");
+        assertThat(resumed.getSlicesList()).extracting(Slice::getStartOffset).containsExactly(3L, 3L, 7L);
+        assertThat(fixture.auditTable()).isEmpty();
+    }
+
+    @Test
+    void resumedJobKeepsItsStartOffsetsUnlessAnotherJobHasItsLostRecords() {
+        TestJob job = startKafkaJob("first");
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(job);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        assertThat(committer.acceptRollback(targetId)).isEmpty();
+
+        assertThat(resumeJob(job).getSlicesList())
+                .extracting(Slice::getStartOffset)
+                .containsExactly(0L, 0L);
+    }
+
     @ParameterizedTest
     @CsvSource({"true, '', true", "true, application, false", "false, '', false"})
     void applicationNeedsAConfirmationIfItsLedgerMayBeOfAGenerator(
@@ -410,6 +447,13 @@ class ResubmissionTest extends SimulatedTableTest {
 
     private JobState submitJob(TestJob job) {
         return runJob(job, createSubmission(job));
+    }
+
+    private JobState resumeJob(TestJob job) {
+        JobState state = TestNode.createState(job).getJobsOrThrow(job.getName());
+        JobState resumed = runJob(job, state.toBuilder().clearVerifiedTerm().build());
+        assertThat(resumed.getFailure()).isEmpty();
+        return resumed;
     }
 
     private static JobState createSubmission(TestJob job) {

@@ -74,6 +74,23 @@ public final class SavedRanges {
         return result;
     }
 
+    /** Returns whether both have an offset of the same slice, or of files with the same first lines. */
+    public boolean overlaps(SavedRanges other) {
+        Map<Long, OffsetRange> otherRangesByHash = other.getRangesByHash();
+        return ranges.entrySet().stream().anyMatch(entry -> {
+            OffsetRange range =
+                    other.ranges.getOrDefault(entry.getKey(), otherRangesByHash.get(hashesBySlice.get(entry.getKey())));
+            return range != null && range.overlaps(entry.getValue());
+        });
+    }
+
+    private Map<Long, OffsetRange> getRangesByHash() {
+        Map<Long, OffsetRange> rangesByHash = new HashMap<>();
+        ranges.forEach((key, range) ->
+                Optional.ofNullable(hashesBySlice.get(key)).ifPresent(hash -> rangesByHash.put(hash, range)));
+        return rangesByHash;
+    }
+
     /**
      * Returns why {@code job}, which is submitted again or restored, cannot continue after these ranges: the other job has taken over its
      * input since. Two jobs whose ranges already overlap are meant to share it, or did so under an earlier release.
@@ -82,9 +99,7 @@ public final class SavedRanges {
      */
     public Optional<String> findSuccessorError(JobSpec job, String otherName, SavedRanges other, int stateVersion) {
         Optional<String> error = Optional.empty();
-        Map<Long, OffsetRange> otherRangesByHash = new HashMap<>();
-        other.ranges.forEach((key, range) -> Optional.ofNullable(other.hashesBySlice.get(key))
-                .ifPresent(hash -> otherRangesByHash.put(hash, range)));
+        Map<Long, OffsetRange> otherRangesByHash = other.getRangesByHash();
         for (Map.Entry<SliceKey, OffsetRange> entry : ranges.entrySet()) {
             OffsetRange own = entry.getValue();
             OffsetRange later = other.ranges.get(entry.getKey());

@@ -65,6 +65,7 @@ final class Adoption {
 
     private final CommitContext context;
     private final JobState initialJob;
+    private final boolean movesStartOffsets;
     private final CallSlot calls;
     private Step step;
 
@@ -83,7 +84,13 @@ final class Adoption {
     private JobUpdate.@Nullable Builder update;
 
     Adoption(CommitContext context, JobState job) {
+        this(context, job, /* movesStartOffsets= */ false);
+    }
+
+    /** With {@code movesStartOffsets}, a job that has lost all its epochs gets the slices that a submission would give it. */
+    Adoption(CommitContext context, JobState job, boolean movesStartOffsets) {
         this.context = context;
+        this.movesStartOffsets = movesStartOffsets;
         initialJob = job;
         step = job.getAdopted() ? Step.CONFIRM_TERM : Step.VALIDATE_TABLE;
         calls = new CallSlot(
@@ -213,7 +220,8 @@ final class Adoption {
                 && job.getUuid().equals(adoption.getJobUuid())
                 && job.getPreparedCount() == 0
                 && job.getCommitted().equals(adoption.getCheckpoint())
-                && job.getLayout().equals(adoption.getLayout());
+                && job.getLayout().equals(adoption.getLayout())
+                && (!movesStartOffsets || startsWithSlices(job, adoption.getSlicesList()));
     }
 
     private void recordPosition(JobState job, TableView view, Watermark watermark, JobPosition position) {
@@ -252,6 +260,11 @@ final class Adoption {
         Checkpoint checkpoint = view.findSourceTime(job.getSpec().getName())
                 .map(sourceTime -> sourceTime.applyTo(position.checkpoint()))
                 .orElse(position.checkpoint());
+        // Other start offsets replace all slices of the state, so those that were discovered since the watermark are
+        // included.
+        JobPosition latest = movesStartOffsets && startsWithSlices(job, position.slices())
+                ? new JobPosition(checkpoint, job.getSlicesList(), List.of(), job.getFirstLinesHashesMap())
+                : position;
         update = JobUpdate.newBuilder()
                 .setAdoptWatermark(AdoptWatermark.newBuilder()
                         .setExpectedDigest(job.getCommitted().getDigest())
@@ -262,26 +275,29 @@ final class Adoption {
                                         watermark.jobUuid(), job.getCommitted().getEpoch()))
                         .setHasPreviousInput(InputChanges.hasPreviousInput(job, checkpoint))
                         .setLacksTimes(!InputChanges.hasTimes(view, job))
-                        .addAllSlices(selectSlices(job, watermark, position))
-                        .putAllFirstLinesHashes(position.firstLinesHashes())
+                        .addAllSlices(selectSlices(job, watermark, latest))
+                        .putAllFirstLinesHashes(latest.firstLinesHashes())
                         .setLayout(context.getLayout(view, job)));
         step = Step.RECORD;
     }
 
     /**
-     * Another job may have saved the records of a deleted job whose epochs were all rolled back. So when that is submitted again,
-     * its slices start after those records, and every later comparison of the two jobs finds no shared input.
+     * Another job may have saved the records of a job whose epochs were all rolled back. So when that is submitted again, or with
+     * {@code movesStartOffsets}, its slices start after those records, and every later comparison of the two jobs finds no shared input.
      */
-    private static List<Slice> selectSlices(JobState job, Watermark watermark, JobPosition position) {
+    private List<Slice> selectSlices(JobState job, Watermark watermark, JobPosition position) {
         if (watermark.mayHaveEpochsOnMain()) {
             return position.slices();
         }
         List<Slice> emptySlices = position.withEmptyRanges().slices();
         // Other start offsets than those of the state would discard the slices that were discovered since the
         // watermark.
-        boolean keepsLedgerSlices =
-                job.getAdopted() && Collections.indexOfSubList(job.getSlicesList(), emptySlices) != 0;
+        boolean keepsLedgerSlices = job.getAdopted() && !movesStartOffsets && !startsWithSlices(job, emptySlices);
         return keepsLedgerSlices ? position.slices() : emptySlices;
+    }
+
+    private static boolean startsWithSlices(JobState job, List<Slice> slices) {
+        return Collections.indexOfSubList(job.getSlicesList(), slices) == 0;
     }
 
     /**

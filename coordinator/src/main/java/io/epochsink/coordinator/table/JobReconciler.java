@@ -246,6 +246,11 @@ final class JobReconciler {
             if (awaitsDeadLetterTable()) {
                 return;
             }
+            if (successors.hasOverlapInLostEpochs(job, consistent.inTable(), view)) {
+                adoption = new Adoption(context, job, /* movesStartOffsets= */ true);
+                context.alarm.wakeNow();
+                return;
+            }
             planEpochs(view, consistent.remaining(), plan);
             // Otherwise writers would be aligned with the layout that the adoption replaces.
             if (adoption == null) {

@@ -115,6 +115,22 @@ final class SuccessorCheck {
         return true;
     }
 
+    /**
+     * Returns whether {@code job} has lost all its epochs up to {@code inTable}, and another job has some of their offsets on {@code main}.
+     * It uses the positions that {@link #checkUnknownEpochs} has read for {@code view}.
+     */
+    boolean hasOverlapInLostEpochs(JobState job, Checkpoint inTable, TableView view) {
+        if (inTable.getEpoch() == 0
+                || view.findWatermark(job.getSpec().getName()).orElseThrow().mayHaveEpochsOnMain()) {
+            return false;
+        }
+        SavedRanges lost = new SavedRanges(job.getSlicesList(), inTable, job.getFirstLinesHashesMap());
+        return getSavedWatermarks(view).entrySet().stream().anyMatch(other -> {
+            Entry entry = entriesByJob.get(other.getKey());
+            return entry != null && entry.digest().equals(other.getValue().digest()) && lost.overlaps(entry.ranges());
+        });
+    }
+
     /** Repeats, for the slices that {@code inTable} lacks, the comparison with deleted jobs that preceded their addition. */
     private void checkNewSlices(JobState job, Checkpoint inTable, Map<String, Watermark> unknown) {
         List<Slice> slices = job.getSlicesList();

@@ -109,13 +109,17 @@ class DeadLetterAuditTest extends RewritableTableTest {
         }
     }
 
-    private static void expireHead(Table table) {
+    /** No metadata file keeps the snapshot. */
+    private void expireHead(Table table) {
         long headId = table.currentSnapshot().snapshotId();
         table.newFastAppend().commit();
         table.expireSnapshots()
                 .expireSnapshotId(headId)
                 .deleteWith(location -> {})
                 .commit();
+        SequencedTableTest.getMetadata(table)
+                .previousFiles()
+                .forEach(entry -> fixture.storage.deleteObjects(List.of(entry.file())));
     }
 
     private void publishDeadLetters() {

@@ -2,6 +2,7 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.protocol.v1.Report;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.table.api.BuildResult;
@@ -184,6 +185,30 @@ class AuditTest extends SimulatedTableTest {
         }
 
         assertThat(audit.join()).isEmpty();
+    }
+
+    /** Once the audit has read the head's manifests, each manifest list expires before the audit can read it. */
+    @Test
+    void checkOfTheHeadOutlivesItsManifestList() throws Exception {
+        TestJob job = startJob();
+        committer.commitEpochs(job, 3);
+        int snapshotCount = Iterables.size(fixture.loadTable().snapshots());
+        String dataLocation = job.getLastStagedLocations().get(0);
+        var hold = fixture.simulator.addFault(Fault.hold(Target.HEAD)
+                .forSubstring(dataLocation.substring(dataLocation.lastIndexOf('/')))
+                .withMaxCount(1));
+        CompletableFuture<Optional<String>> audit = CompletableFuture.supplyAsync(fixture::auditTable);
+        hold.waitUntilTriggered(1, TableFixture.TIMEOUT);
+        committer.commitEpoch(job);
+        fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        try (var expiry =
+                fixture.simulator.addFault(Fault.error(Target.GET, 404).forSubstring(".avro"))) {
+            hold.close();
+
+            assertThat(audit.join()).isEmpty();
+            assertThat(expiry.getTriggerCount()).isLessThanOrEqualTo(snapshotCount);
+        }
     }
 
     @Test

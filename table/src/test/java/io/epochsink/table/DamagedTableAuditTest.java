@@ -45,6 +45,7 @@ class DamagedTableAuditTest extends SimulatedTableTest {
                 .expireSnapshotId(deletionId)
                 .deleteWith(location -> {})
                 .commit();
+        fixture.deleteEarlierVersions();
         long appendId = fixture.loadTable().currentSnapshot().snapshotId();
         committer.commitEpoch(job);
         // Its missing parent would show that another client's snapshot has expired.
@@ -67,6 +68,7 @@ class DamagedTableAuditTest extends SimulatedTableTest {
         fixture.appendExternalRow(-1);
 
         fixture.loadTable().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        fixture.deleteEarlierVersions();
         committer.commitEpoch(job);
 
         assertThat(fixture.auditTable()).isEmpty();

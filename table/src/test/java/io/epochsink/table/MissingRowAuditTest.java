@@ -125,9 +125,35 @@ class MissingRowAuditTest extends SimulatedTableTest {
     }
 
     @Test
-    void deletionThatExpiresBeforeTheNextEpochIsNoDiscrepancy() {
+    void deletionThatExpiresBeforeTheNextEpochIsVerified() {
         TestJob job = startJob();
         committer.commitEpoch(job);
+        commitAndExpireDeletion();
+        assertThat(runAudit()).contains("OK");
+
+        committer.commitEpoch(job);
+        fixture.deleteEarlierVersions();
+        assertThat(runAudit()).contains("OK");
+
+        loseEpoch(job, getHeadId());
+        assertMissingRowCount(6);
+    }
+
+    @Test
+    void deletionThatNoMetadataFileRecordsIsNoDiscrepancy() {
+        TestJob job = startJob();
+        committer.commitEpoch(job);
+        commitAndExpireDeletion();
+        fixture.deleteEarlierVersions();
+        committer.commitEpoch(job);
+
+        assertMissingRowCount(6);
+        String output = runAudit();
+        KnownIssue.expectFailure(
+                "Another client expires its deletion", () -> assertThat(output).doesNotContain("NOT VERIFIED"));
+    }
+
+    private void commitAndExpireDeletion() {
         deleteAllRows();
         long deletionId = getHeadId();
         appendExternalRows(1);
@@ -136,12 +162,6 @@ class MissingRowAuditTest extends SimulatedTableTest {
                 .expireSnapshotId(deletionId)
                 .deleteWith(location -> {})
                 .commit();
-        committer.commitEpoch(job);
-
-        assertMissingRowCount(6);
-        String output = runAudit();
-        KnownIssue.expectFailure(
-                "Another client expires its deletion", () -> assertThat(output).doesNotContain("NOT VERIFIED"));
     }
 
     @Test

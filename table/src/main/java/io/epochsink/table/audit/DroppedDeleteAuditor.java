@@ -8,7 +8,6 @@ import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
 import io.epochsink.table.commit.LoadedTable;
-import io.epochsink.table.metadata.ManifestLists;
 import io.epochsink.table.metadata.Manifests;
 import io.epochsink.table.rows.DeleteFiles;
 import io.epochsink.table.rows.DeletedRows;
@@ -33,9 +32,7 @@ record DroppedDeleteAuditor(LoadedTable table, ObjectStorage storage, ExecutorSe
     private static final Prefetcher.Window READ_WINDOW = new Prefetcher.Window(128, 256 << 20);
 
     /** {@code deleteManifestsBySnapshotId} may lack snapshots that have expired during the audit. */
-    void auditDroppedDeletes(Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
-        Rewrite.ManifestIndex head =
-                Rewrite.ManifestIndex.create(new ManifestLists(storage).readHead(table.getName(), table.getMetadata()));
+    void auditDroppedDeletes(Rewrite.ManifestIndex head, Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId) {
         Map<String, ManifestInfo> dropped = new TreeMap<>();
         findAncestorIds()
                 .forEach(id -> deleteManifestsBySnapshotId

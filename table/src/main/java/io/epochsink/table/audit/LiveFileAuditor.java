@@ -6,6 +6,7 @@ import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.ObjectStorageFileIO;
 import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.Rewrite;
+import io.epochsink.table.api.TableView;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.definition.TableChecks;
@@ -47,8 +48,11 @@ final class LiveFileAuditor {
 
     private final Map<Long, List<ManifestInfo>> deleteManifestsBySnapshotId = new ConcurrentHashMap<>();
 
-    /** {@code externalRowCount} is the net number of rows that no job's watermark accounts for. */
-    record Result(long fileCount, long rowCount, long externalRowCount) {}
+    /**
+     * @param head kept for the later checks, because its manifest list can expire during them
+     * @param externalRowCount the net number of rows that no job's watermark accounts for
+     */
+    record Result(Rewrite.ManifestIndex head, long fileCount, long rowCount, long externalRowCount) {}
 
     LiveFileAuditor(LoadedTable table, ObjectStorage storage, Executor executor) {
         this.table = table;
@@ -58,7 +62,8 @@ final class LiveFileAuditor {
 
     Result auditHead() {
         List<ManifestInfo> manifests = new ManifestLists(storage).readHead(table.getName(), table.getMetadata());
-        for (ManifestInfo manifest : Rewrite.ManifestIndex.create(manifests).dataManifests()) {
+        Rewrite.ManifestIndex head = Rewrite.ManifestIndex.create(manifests);
+        for (ManifestInfo manifest : head.dataManifests()) {
             TableChecks.findUnportableField(table.getMetadata().spec(manifest.getSpecId()))
                     .ifPresent(reason -> {
                         throw new DiscrepancyException(
@@ -70,19 +75,16 @@ final class LiveFileAuditor {
         });
         long rowCount = Manifests.sumDataManifests(manifests, ManifestCounts::countLiveRows);
         return new Result(
+                head,
                 Manifests.sumDataManifests(manifests, ManifestCounts::countLiveFiles),
                 rowCount,
                 checkRowCount(table, rowCount));
     }
 
     /** Returns the rows of the head that are in epochsink's files. Compaction rewrites no file of another client. */
-    long countOwnRows() {
+    long countOwnRows(Rewrite.ManifestIndex head) {
         LongAdder rowCount = new LongAdder();
-        readInParallel(
-                Rewrite.ManifestIndex.create(new ManifestLists(storage).readHead(table.getName(), table.getMetadata()))
-                        .dataManifests(),
-                this::countOwnRows,
-                (manifest, count) -> rowCount.add(count));
+        readInParallel(head.dataManifests(), this::countOwnRows, (manifest, count) -> rowCount.add(count));
         return rowCount.sum();
     }
 
@@ -112,12 +114,16 @@ final class LiveFileAuditor {
 
     /** A snapshot that expires during the audit may lose its files, so {@code client} loads the table again after a failure. */
     private void auditEachSnapshot(TableClient client) {
+        TableView latest = client.loadTable();
         for (Snapshot snapshot : table.getMetadata().snapshots()) {
+            if (!hasSnapshot(latest, snapshot)) {
+                continue;
+            }
             try {
                 checkFiles(readList(snapshot), location -> {});
             } catch (RuntimeException e) {
-                if (client.loadTable() instanceof LoadedTable current
-                        && current.getMetadata().snapshot(snapshot.snapshotId()) != null) {
+                latest = client.loadTable();
+                if (hasSnapshot(latest, snapshot)) {
                     throw new DiscrepancyException("retained snapshot %d: %s"
                             .formatted(
                                     snapshot.snapshotId(),
@@ -126,6 +132,10 @@ final class LiveFileAuditor {
                 }
             }
         }
+    }
+
+    private static boolean hasSnapshot(TableView view, Snapshot snapshot) {
+        return view instanceof LoadedTable loaded && loaded.getMetadata().snapshot(snapshot.snapshotId()) != null;
     }
 
     /** Returns what {@link #auditRetainedSnapshots} has read. */

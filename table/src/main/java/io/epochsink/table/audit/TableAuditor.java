@@ -373,7 +373,7 @@ public final class TableAuditor {
             long unlocatedCount = table.countWatermarkRows()
                     - rolledBackRowCount
                     - Lineage.readPurgedRowCount(table.getMetadata())
-                    - auditor.countOwnRows();
+                    - auditor.countOwnRows(files.head());
             if (unlocatedCount
                     > Math.max(unexplainedCount, options.deletedRowCount().orElse(0))) {
                 reportUnverified(
@@ -383,7 +383,7 @@ public final class TableAuditor {
         }
         auditor.auditRetainedSnapshots(client);
         new DroppedDeleteAuditor(table, storage, executor)
-                .auditDroppedDeletes(auditor.getDeleteManifestsBySnapshotId());
+                .auditDroppedDeletes(files.head(), auditor.getDeleteManifestsBySnapshotId());
         output.accept("table %s: %d rows in %d data files, which all exist; other clients account for %+d rows"
                 .formatted(table.getName(), files.rowCount(), files.fileCount(), files.externalRowCount()));
         long surplusCount = LiveFileAuditor.countSurplusDeadLetters(table);

@@ -30,8 +30,15 @@ public final class EarlierSnapshots {
     private final Deque<String> unreadLocations = new ArrayDeque<>();
     private TableMetadata table;
     private int olderVersionCount;
+    private long remainingReadCount;
 
     public EarlierSnapshots(ObjectStorage storage, TableMetadata table) {
+        this(storage, table, Long.MAX_VALUE);
+    }
+
+    /** The search ends after {@code maxReadCount} metadata files. */
+    EarlierSnapshots(ObjectStorage storage, TableMetadata table, long maxReadCount) {
+        remainingReadCount = maxReadCount;
         this.storage = storage;
         this.table = table;
         lineageSequenceNumber = getLineageSequenceNumber(table);
@@ -107,9 +114,11 @@ public final class EarlierSnapshots {
     public synchronized Optional<Snapshot> findSnapshot(long snapshotId) {
         while (!snapshotsById.containsKey(snapshotId)
                 && !unreadLocations.isEmpty()
+                && remainingReadCount > 0
                 && olderVersionCount < MAX_OLDER_VERSION_COUNT) {
             Optional<TableMetadata> version = readVersion(storage, table, unreadLocations.element());
             unreadLocations.removeFirst();
+            remainingReadCount--;
             version.map(this::addVersion).ifPresent(unreadLocations::addAll);
         }
         return Optional.ofNullable(snapshotsById.get(snapshotId));

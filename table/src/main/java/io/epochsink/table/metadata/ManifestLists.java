@@ -122,6 +122,10 @@ public final class ManifestLists {
                         : 0));
     }
 
+    ObjectStorage getStorage() {
+        return storage;
+    }
+
     /** Returns nothing if the snapshot's list is missing or damaged. */
     static Optional<List<ManifestInfo>> findList(ObjectStorage storage, Snapshot snapshot) {
         return Optional.ofNullable(snapshot.manifestListLocation())

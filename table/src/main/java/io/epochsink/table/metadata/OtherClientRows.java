@@ -1,17 +1,22 @@
 package io.epochsink.table.metadata;
 
 import com.google.common.collect.Iterables;
+import io.epochsink.storage.ObjectStorage;
 import io.epochsink.table.api.InvalidJobException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Counts the net rows that other clients have added to {@code main}, less those that compaction has purged for their delete
@@ -20,6 +25,11 @@ import org.apache.iceberg.TableMetadata;
  */
 public final class OtherClientRows {
     public static final String SUMMARY_KEY = "epochsink.other-client-rows";
+
+    /** Bounds the delay of the commit that follows an expired deletion. */
+    private static final int MAX_METADATA_READ_COUNT = 16;
+
+    private static final Logger LOG = LoggerFactory.getLogger(OtherClientRows.class);
 
     private OtherClientRows() {}
 
@@ -53,8 +63,13 @@ public final class OtherClientRows {
         Long lineageCount = lineage.otherClientRowCount();
         if (hasLineageHead && lineageCount != null && changes.size() == ancestorIds.size()) {
             long actualChange = headRowCount - lineage.rowCounts().rowCount();
+            long expiredChange = !changes.isEmpty() && sumNetRows(changes) > actualChange
+                    ? Math.min(
+                            0, readExpiredChange(table, lineage, changes.get(changes.size() - 1), lists.getStorage()))
+                    : 0;
             return lineageCount
-                    + countExplainedChange(changes, actualChange, lists)
+                    + expiredChange
+                    + countExplainedChange(changes, actualChange - expiredChange, lists)
                     - countCherryPickedRows(table, changes);
         }
         Optional<ParentCounts.Entry> parent = Optional.ofNullable(Iterables.getLast(changes, null))
@@ -73,6 +88,37 @@ public final class OtherClientRows {
         return countRetainedSnapshots(table, lineage, ancestorIds, oldestSequenceNumber)
                 - countCherryPickedRows(table, changes)
                 - Lineage.readPurgedRowCount(table);
+    }
+
+    /**
+     * Returns the net rows of the expired snapshots between the head of {@code lineage} and {@code child}, from earlier metadata
+     * files; 0 unless it finds them all. Only the audit depends on the result, so a failed read does not fail a commit.
+     */
+    private static long readExpiredChange(TableMetadata table, Lineage lineage, Snapshot child, ObjectStorage storage) {
+        try {
+            // PyIceberg removes the id of an expired parent.
+            Optional<Long> parentId = Optional.ofNullable(child.parentId())
+                    .or(() -> Optional.ofNullable(child.manifestListLocation())
+                            .flatMap(location -> ManifestListHeader.findHeader(storage, location))
+                            .flatMap(ManifestListHeader::parentId));
+            if (parentId.isEmpty() || parentId.get() == lineage.head().snapshotId()) {
+                return 0;
+            }
+            Iterator<Snapshot> ancestors = new EarlierSnapshots(storage, table, MAX_METADATA_READ_COUNT)
+                    .streamAncestors(parentId.get())
+                    .iterator();
+            long rowCount = 0;
+            while (ancestors.hasNext()) {
+                Snapshot ancestor = ancestors.next();
+                rowCount += countNetRows(ancestor);
+                if (Objects.equals(ancestor.parentId(), lineage.head().snapshotId())) {
+                    return rowCount;
+                }
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Cannot read the expired ancestors of snapshot {}: {}", child.snapshotId(), e.toString());
+        }
+        return 0;
     }
 
     /** Returns a value that the appends of epochsink keep; empty if the count is 0, and {@code main} has no delete file. */
@@ -118,7 +164,7 @@ public final class OtherClientRows {
 
     /** Rows are missing only if both the summaries and the manifest lists say so, because a summary can miscount. */
     private static long countExplainedChange(List<Snapshot> changes, long actualChange, ManifestLists lists) {
-        if (changes.stream().mapToLong(OtherClientRows::countNetRows).sum() <= actualChange) {
+        if (sumNetRows(changes) <= actualChange) {
             return actualChange;
         }
         return Math.max(
@@ -168,6 +214,10 @@ public final class OtherClientRows {
         } catch (InvalidJobException unreadableProperty) {
             return true;
         }
+    }
+
+    private static long sumNetRows(List<Snapshot> snapshots) {
+        return snapshots.stream().mapToLong(OtherClientRows::countNetRows).sum();
     }
 
     private static long countNetRows(Snapshot snapshot) {

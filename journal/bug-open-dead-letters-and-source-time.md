@@ -22,4 +22,4 @@ letters unless its limit is raised: it cannot tell the old ones from those of la
 **Tests.** `DeadLetterSourceTimeTest`, and `test_documented_query_returns_no_hour_while_a_dead_letter_is_open` in Spark.
 
 **A bug in this fix,** which a tester (a model) showed on real processes: after a restore of the main table alone, the deleted dead letters of superseded epochs were subtracted from the new ones, so snapshots counted none as open.
-The scan is now repeated when epochs are superseded. The tester's case passes; there is no test in the repository. Until the first publication after the restore, the old count can still apply.
+See [its own entry](bug-restore-keeps-deleted-count.md).

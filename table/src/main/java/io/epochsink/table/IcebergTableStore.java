@@ -13,6 +13,7 @@ import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.StorageErrors;
 import io.epochsink.table.api.BuildResult;
 import io.epochsink.table.api.CallOutcome;
+import io.epochsink.table.api.ClosedDeadLetters;
 import io.epochsink.table.api.CommitIntent;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.api.DeadLetterBacklog;
@@ -296,11 +297,12 @@ final class IcebergTableStore implements TableStore {
     }
 
     @Override
-    public CompletableFuture<Map<String, Long>> countDeletedDeadLetters(TableView deadLetterView, TableView main) {
+    public CompletableFuture<Map<String, ClosedDeadLetters>> countClosedDeadLetters(
+            TableView deadLetterView, TableView main) {
         return submitLongCall(() -> new DeletedRowCounter(
                         resources.storage(), replays, deadLetterBudget, (LoadedTable) deadLetterView, (LoadedTable)
                                 main)
-                .countDeletedRows());
+                .countClosedDeadLetters());
     }
 
     @Override

@@ -195,7 +195,23 @@ final class DeadLetterPlanner implements DataPlanner, RetainedEpochs {
                 && view.findWatermark(job)
                         .filter(published -> published.jobUuid().equals(committed.jobUuid()))
                         .isEmpty()
-                && isPublished(job, committed);
+                && (isPublished(job, committed) || removedJobs.isComplete(committed));
+    }
+
+    /**
+     * Returns how many dead letters of {@code published} are of epochs that a restore has removed from the chain of {@code
+     * committed}; empty if that is unknown.
+     */
+    OptionalLong countSuperseded(String job, Watermark published, Watermark committed) {
+        long surplusCount = published.deadLetterCount() - committed.deadLetterCount();
+        if (surplusCount <= 0
+                && Stream.concat(Stream.ofNullable(publications.get(job)), removedJobs.getPublications().stream())
+                        .anyMatch(publication -> publication.hasPublishedEpochs(committed))) {
+            return OptionalLong.of(0);
+        }
+        return isPublished(job, committed) || removedJobs.isComplete(committed)
+                ? OptionalLong.of(Math.max(0, surplusCount))
+                : OptionalLong.empty();
     }
 
     /** Returns the request that points the main table's writers to a new dead-letter table. */

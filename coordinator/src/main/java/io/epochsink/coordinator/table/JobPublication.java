@@ -110,6 +110,15 @@ final class JobPublication {
         return comparison == null || comparison.backlog().hasSupersededEpochs();
     }
 
+    /** Returns whether the ledger has shown that the chain of {@code committed} has every published epoch. */
+    boolean hasPublishedEpochs(Watermark committed) {
+        Watermark compared = comparison == null ? null : comparison.watermarks().committed();
+        return compared != null
+                && !mayHaveDiverged()
+                && compared.jobUuid().equals(committed.jobUuid())
+                && compared.epoch() <= committed.epoch();
+    }
+
     String getJobName() {
         return job;
     }

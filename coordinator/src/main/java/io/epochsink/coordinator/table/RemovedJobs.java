@@ -79,6 +79,11 @@ final class RemovedJobs {
                 .toList();
     }
 
+    /** Returns whether the last plan has proven that {@code removed} is a removed watermark without unpublished dead letters. */
+    boolean isComplete(Watermark removed) {
+        return completeUuids.contains(removed.jobUuid());
+    }
+
     Collection<JobPublication> getPublications() {
         return publicationsByUuid.values();
     }

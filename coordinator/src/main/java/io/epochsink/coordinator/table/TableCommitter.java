@@ -244,10 +244,16 @@ public final class TableCommitter {
                 && hasIntactWatermarks(view);
     }
 
-    /** While the jobs are paused, no epoch lowers the head's count of open dead letters. */
+    /** While the jobs are paused, no epoch corrects the head's count of open dead letters. Only a finished scan can raise it. */
     private boolean needsFenceForDeletedDeadLetters(TableView view) {
-        Map<String, Long> deletedCounts = context.findDeletedDeadLetters.apply(view);
-        return !deletedCounts.isEmpty() && hasIntactWatermarks(view) && view.overstatesOpenDeadLetters(deletedCounts);
+        if (deadLetters == null || !hasIntactWatermarks(view)) {
+            return false;
+        }
+        Map<String, Long> deletedCounts = deadLetters.deleted().findCounts(view);
+        long surplusCount = view.countSurplusOpenDeadLetters(deletedCounts);
+        return surplusCount > 0
+                ? !deletedCounts.isEmpty()
+                : surplusCount < 0 && deadLetters.deleted().isUpToDate(view);
     }
 
     /** A table that was rolled back is left as it is, because a commit could race with the operator's repair. */

@@ -116,11 +116,9 @@ public interface TableStore extends AutoCloseable {
     /** Reads the job's backlog from its ledger. */
     CompletableFuture<DeadLetterBacklog> readBacklog(CommitIntent.JobDeadLetters job);
 
-    /**
-     * Counts, by job UUID, the dead letters up to the watermarks of {@code deadLetters} that this table lacks, and that no
-     * replay has added to {@code main}. It omits a job whose count is unknown.
-     */
-    default CompletableFuture<Map<String, Long>> countDeletedDeadLetters(TableView deadLetters, TableView main) {
+    /** Counts, by job UUID, the closed dead letters of the jobs that have a watermark in {@code deadLetters}. */
+    default CompletableFuture<Map<String, ClosedDeadLetters>> countClosedDeadLetters(
+            TableView deadLetters, TableView main) {
         return CompletableFuture.completedFuture(Map.of());
     }
 

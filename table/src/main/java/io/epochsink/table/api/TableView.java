@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** An immutable state of a table, which may be that it does not exist. No method performs I/O. */
@@ -105,9 +106,24 @@ public interface TableView {
         return OptionalLong.empty();
     }
 
-    /** Returns whether the head counts more open dead letters than a new snapshot with {@code deletedCountsByUuid} would. */
-    default boolean overstatesOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
-        return false;
+    /** Returns a value that changes whenever {@code main} may have lost or gained a replayed batch of {@code job}. */
+    default String describeReplayState(String job) {
+        return "";
+    }
+
+    /**
+     * Returns, by job name, the watermarks whose dead letters can be open. A removed one counts until another job has its name,
+     * which reads its source from the beginning. Requires that the table exists.
+     */
+    default Map<String, Watermark> listCountedWatermarks() {
+        Map<String, Watermark> watermarks = new TreeMap<>(getVersion().watermarks());
+        listRemovedWatermarks().forEach((job, removed) -> watermarks.putIfAbsent(job, removed.get(removed.size() - 1)));
+        return watermarks;
+    }
+
+    /** Returns the head's count of open dead letters, less that of a new snapshot with {@code deletedCountsByUuid}; 0 if the head has no count. */
+    default long countSurplusOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
+        return 0;
     }
 
     default boolean isDeadLetterTable() {

@@ -222,15 +222,20 @@ public final class LoadedTable implements TableView {
     }
 
     @Override
-    public boolean overstatesOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
+    public String describeReplayState(String job) {
+        return ReplayedCounts.describeState(history, job);
+    }
+
+    @Override
+    public long countSurplusOpenDeadLetters(Map<String, Long> deletedCountsByUuid) {
         OpenDeadLetters open = new OpenDeadLetters(this);
         open.setDeletedCounts(deletedCountsByUuid);
         return Optional.ofNullable(metadata.currentSnapshot())
                 .map(Snapshot::summary)
                 .map(summary -> summary.get(TableVersion.OPEN_DEAD_LETTERS_KEY))
                 .map(Longs::tryParse)
-                .filter(count -> count > open.countDeadLetters())
-                .isPresent();
+                .map(count -> count - open.countDeadLetters())
+                .orElse(0L);
     }
 
     @Override

@@ -1,6 +1,6 @@
 package io.epochsink.table.commit;
 
-import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.api.Watermark;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -10,6 +10,7 @@ import java.util.Map;
  */
 final class OpenDeadLetters {
     private final LoadedTable base;
+    private final Map<String, Watermark> watermarks;
     /** Has an entry for each job with a dead letter. */
     private final Map<String, Long> savedCountsByJob = new HashMap<>();
 
@@ -19,7 +20,8 @@ final class OpenDeadLetters {
 
     OpenDeadLetters(LoadedTable base) {
         this.base = base;
-        base.getWatermarks().forEach((job, watermark) -> setSavedCount(job, watermark.deadLetterCount()));
+        watermarks = base.listCountedWatermarks();
+        watermarks.forEach((job, watermark) -> setSavedCount(job, watermark.deadLetterCount()));
     }
 
     void setSavedCount(String job, long savedCount) {
@@ -28,7 +30,7 @@ final class OpenDeadLetters {
         }
     }
 
-    /** {@code countsByUuid} excludes the dead letters that the base has replayed. */
+    /** {@code countsByUuid} excludes the dead letters of {@link LoadedTable#findReplayedCount}. */
     void setDeletedCounts(Map<String, Long> countsByUuid) {
         deletedCountsByUuid = countsByUuid;
     }
@@ -56,7 +58,7 @@ final class OpenDeadLetters {
     }
 
     private String getJobUuid(String job) {
-        JobWatermark watermark = base.getWatermarks().get(job);
+        Watermark watermark = watermarks.get(job);
         return watermark == null ? "" : watermark.jobUuid();
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.epochsink.storage.ObjectStorage;
+import io.epochsink.table.api.ClosedDeadLetters;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.ledger.OffsetPartition;
 import io.epochsink.table.ledger.ReplayIndex;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import org.apache.iceberg.FileContent;
@@ -54,7 +56,39 @@ public record DeletedRowCounter(
         }
     }
 
-    /** See {@link io.epochsink.table.api.TableStore#countDeletedDeadLetters}. Blocks on storage, and for the budget. */
+    /** See {@link io.epochsink.table.api.TableStore#countClosedDeadLetters}. Blocks on storage, and for the budget. */
+    public Map<String, ClosedDeadLetters> countClosedDeadLetters() {
+        Map<String, Long> deletedCounts = countDeletedRows();
+        Map<String, ClosedDeadLetters> countsByUuid = new TreeMap<>();
+        deadLetters.getWatermarks().forEach((job, published) -> {
+            String uuid = published.jobUuid();
+            Long deletedCount = deletedCounts.get(uuid);
+            countsByUuid.put(
+                    uuid,
+                    new ClosedDeadLetters(
+                            deletedCount == null ? OptionalLong.empty() : OptionalLong.of(deletedCount),
+                            main.findReplayedCount(job, uuid).isPresent()
+                                    ? OptionalLong.empty()
+                                    : countProvenReplays(replays.readHistory(main.getHistory(), job, uuid))));
+        });
+        return countsByUuid;
+    }
+
+    /** Counts offsets, because a cherry-picked batch can repeat those of a later one. Returns nothing if a batch is uncertain. */
+    private OptionalLong countProvenReplays(ReplayLedger.History history) {
+        if (!history.offsetListLocation().isEmpty()
+                || history.batches().stream().anyMatch(batch -> !batch.isRolledBack() && batch.isUncertain())) {
+            return OptionalLong.empty();
+        }
+        return OptionalLong.of(budget.runScan(
+                () -> OffsetPartition.listPartitions(history.countLiveRows(), budget.getMaxOffsetCount()).stream()
+                        .mapToLong(partition -> new ReplayIndex(replays, history, partition)
+                                .getOffsets()
+                                .countOffsets())
+                        .sum()));
+    }
+
+    /** Returns each known {@link ClosedDeadLetters#deletedCount}, by job UUID. */
     public Map<String, Long> countDeletedRows() {
         return budget.runScan(this::countRowsByUuid);
     }

@@ -1,6 +1,7 @@
 package io.epochsink.table.metadata;
 
 import io.epochsink.table.api.InvalidJobException;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Counts a job's replayed dead letters from the table's properties, without reading its replay ledger. */
@@ -18,6 +19,21 @@ public final class ReplayedCounts {
         } catch (InvalidJobException unreadableProperty) {
             return OptionalLong.empty();
         }
+    }
+
+    /** Returns everything on which the presence of the job's batches depends, and that an ordinary commit keeps. */
+    public static String describeState(MainHistory main, String job) {
+        boolean isRecorded = !main.lineage().equals(Lineage.EMPTY)
+                && main.position().isLocated()
+                && main.position().sequenceNumber() == main.lineage().head().sequenceNumber();
+        return List.of(
+                        ReplayWatermark.readProperty(main.table(), job),
+                        main.table().property(Rollbacks.PROPERTY, ""),
+                        main.acceptances().replaysConfirmedAt(),
+                        main.lineage().forks(),
+                        main.cherryPicks(),
+                        isRecorded ? "" : main.position())
+                .toString();
     }
 
     private static boolean hasAllBatches(MainHistory main, ReplayWatermark last) {

@@ -79,7 +79,7 @@ record ViewStatus(TableView view, TableStatus fields, Map<Task, String> property
     }
 
     private static void addDeadLetterCounts(TableStatus.Builder status, TableView view) {
-        view.getVersion().watermarks().forEach((job, watermark) -> {
+        view.listCountedWatermarks().forEach((job, watermark) -> {
             if (watermark.deadLetterCount() > 0) {
                 DeadLetterCounts.Builder counts = DeadLetterCounts.newBuilder()
                         .setJobUuid(watermark.jobUuid())

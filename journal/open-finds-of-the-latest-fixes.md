@@ -9,5 +9,4 @@ Testers (models) showed each on real processes, except the last, which is from r
 | Uneven epochs leave rows out of order | `RewritePlanner` batches across manifests that another task has claimed. | End a batch at a claimed manifest. |
 | One unreadable requirement stops every job of its table, where 0.5.0 stopped one | `StoredRequirements` reads all jobs' objects, since [requirements follow the table](bug-requirements-follow-the-name.md). | Put the kind and the topic in the object's name. |
 | A replay refuses the dead letters of a job that continued after losing all its epochs | `ReplayTarget.isInputReleased` tests the dead letter's epoch, and not the watermark's. | Test the watermark's, if no successor can have read that input. |
-| A follower that is cut off stalled its partition for 285 s | `FetchClient` leaves a preferred replica only after an error or `metadata.max.age.ms`. | Seek after 5 s without progress behind the end offset. |
 | A running committer keeps its rewrite across a restore | It [notices a restore](bug-adopted-rewrite-has-a-lost-schema.md) only by the last sequence number. | Compare the task's schema before its commit. |

@@ -228,6 +228,7 @@ final class BrokerSession {
     /** Returns whether the position has advanced. */
     private boolean applyPartitionData(FetchPosition position, PartitionData data) {
         position.stableOffset = data.lastStableOffset();
+        position.highWatermark = data.highWatermark();
         if (data.errorCode() != Errors.NONE.code()) {
             fetchRetryNanos = getRetryTimeNanos();
             handlePartitionError(position, Errors.forCode(data.errorCode()));

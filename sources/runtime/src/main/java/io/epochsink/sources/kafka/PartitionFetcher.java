@@ -203,6 +203,9 @@ final class PartitionFetcher {
                 removeSlice(slice);
             } else if (slice.getTruncationCheck().isSeekRequested()) {
                 seekSlice(slice);
+            } else {
+                Objects.requireNonNull(client)
+                        .leaveLaggingFollower(slice.getPartition(), slice.pollPreviousEndOffset());
             }
         }
         for (String topic : List.copyOf(offeredViewsByTopic.keySet())) {

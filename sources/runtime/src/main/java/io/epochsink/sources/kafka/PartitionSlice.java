@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -69,6 +70,9 @@ final class PartitionSlice {
     private volatile long stableOffsetExpiryNanos = System.nanoTime();
     /** The slice's next offset at the latest end sample, if that was before the end; otherwise -1. */
     private volatile long laggingOffset = -1;
+
+    private final AtomicLong sampledEndOffset = new AtomicLong(-1);
+    private final AtomicLong previousEndOffset = new AtomicLong(-1);
 
     private volatile @Nullable FetchError fetchError;
     private volatile Optional<String> sampleError = Optional.empty();
@@ -229,6 +233,11 @@ final class PartitionSlice {
         return laggingOffset == readOffset;
     }
 
+    /** Returns the high watermark of the sample before the latest, once for each sample, and otherwise -1. */
+    long pollPreviousEndOffset() {
+        return previousEndOffset.getAndSet(-1);
+    }
+
     boolean isAtStableOffset() {
         return stableOffsetExpiryNanos - System.nanoTime() > 0;
     }
@@ -239,6 +248,7 @@ final class PartitionSlice {
      */
     void recordEndSample(Instant time, long readOffset, long endOffset) {
         laggingOffset = endOffset > readOffset ? readOffset : -1;
+        previousEndOffset.set(sampledEndOffset.getAndSet(endOffset));
         if (endOffset < readOffset || !truncationError.isEmpty()) {
             return;
         }

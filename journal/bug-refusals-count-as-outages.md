@@ -8,4 +8,4 @@
 | STS denies the role of the state location | The writer logged nothing and kept its slices, and the first dead letter delayed the job by 17 s. | The writer's probe takes it for a denial. Other callers do not, because they infer from S3's denial that an object may be absent. | `StateAccessCheckTest.epochWaitsUntilAccessIsGranted` |
 
 **What remains.** The denied writer now logs the denial, but the tester's case still fails, and so does its control, in which S3 denies the probe: the first dead letter waits 17 s.
-By reading, the first epoch is done before the probe, and epochs without records are not checked, so the slices move only at the next record. No fix was tried.
+By reading, the first epoch is done before the probe, and epochs without records are not checked, so the slices move only at the next record. A [later fix](bug-first-epoch-overtakes-access-probe.md) removes that.

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.storage.ObjectStorage;
 import io.epochsink.storage.StorageErrors;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * Checks, once per process and location, that a writer may store dead letters in a table's state location.
  *
  * <p>While the store denies that, the job's epochs wait as for a failing upload, so that the coordinator moves the slices
- * to other processes before any has a bad record. Nothing waits for a probe that is in flight or has failed otherwise.
+ * to other processes before any has a bad record. Epochs also wait briefly for the first probe, because one without an upload
+ * would overtake it. Nothing waits for a probe that has failed otherwise.
  */
 final class StateAccessCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StateAccessCheck.class);
@@ -25,6 +27,9 @@ final class StateAccessCheck {
     private static final String DIRECTORY_SUFFIX = "/dead-letters";
 
     private static final String PROBE_NAME = "/access-probe";
+    /** Counts from the start of the first probe, and is below the coordinator's default report timeout. */
+    private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(3);
+
     private static final Executor RETRY_EXECUTOR =
             CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, Runnable::run);
 
@@ -54,10 +59,15 @@ final class StateAccessCheck {
 
     /** Completes {@code result} with {@code staged} once access is not denied, unless it is cancelled first. */
     void completeUnlessDenied(TableLayout layout, CompletableFuture<StagedEpoch> result, StagedEpoch staged) {
-        if (result.isDone() || checkAccess(layout)) {
+        if (!result.isDone() && !checkAccess(layout)) {
+            RETRY_EXECUTOR.execute(() -> completeUnlessDenied(layout, result, staged));
+            return;
+        }
+        Probe probe = probesByLocation.get(layout.getDeadLetterDataLocation());
+        if (result.isDone() || probe == null || (probe.firstAttempt.isDone() && !probe.isDenied)) {
             result.complete(staged);
         } else {
-            RETRY_EXECUTOR.execute(() -> completeUnlessDenied(layout, result, staged));
+            var unused = probe.firstAttempt.thenRun(() -> completeUnlessDenied(layout, result, staged));
         }
     }
 
@@ -76,10 +86,13 @@ final class StateAccessCheck {
             }
             RETRY_EXECUTOR.execute(() -> probe.isDue.set(true));
         }
+        probe.firstAttempt.complete(null);
     }
 
     private static final class Probe {
         final AtomicBoolean isDue = new AtomicBoolean(true);
+        final CompletableFuture<Void> firstAttempt = new CompletableFuture<Void>()
+                .completeOnTimeout(null, FIRST_PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         volatile boolean isDenied;
     }
 }

@@ -2,12 +2,13 @@ package io.epochsink.writer.staging;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.TableLayout;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -36,15 +37,29 @@ class StateAccessCheckTest {
     }
 
     /** Epochs without records are not checked, so an idle job notices no later denial. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstEpochDoesNotOvertakeItsProbe(boolean isDenied) {
+        List<Runnable> probes = new ArrayList<>();
+        storage.beforePut = location -> {
+            if (isDenied) {
+                throw new UncheckedIOException(new AccessDeniedException(location));
+            }
+        };
+
+        new StateAccessCheck(storage, probes::add).completeUnlessDenied(LAYOUT, result, StagedEpoch.EMPTY);
+        assertThat(result).isNotDone();
+        probes.get(0).run();
+
+        assertThat(result.isDone()).isEqualTo(!isDenied);
+        result.cancel(false);
+    }
+
     @Test
-    void firstEpochDoesNotOvertakeItsProbe() {
-        StateAccessCheck slowCheck = new StateAccessCheck(storage, probe -> {});
+    void hungProbeHoldsNoEpochAfterItsTimeout() {
+        new StateAccessCheck(storage, probe -> {}).completeUnlessDenied(LAYOUT, result, StagedEpoch.EMPTY);
 
-        slowCheck.completeUnlessDenied(LAYOUT, result, StagedEpoch.EMPTY);
-
-        KnownIssue.expectFailure(
-                "A writer that may not store dead letters",
-                () -> assertThat(result).isNotDone());
+        assertThat(result).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test

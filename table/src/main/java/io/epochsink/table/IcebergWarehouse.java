@@ -302,7 +302,7 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
                     JobRecordStore store = client.openJobRecords(view, calls);
                     RecordedJobs jobs = new RecordedJobs(
                             new JobRecordMigration(store, view, catalog.getId())
-                                    .readRecords()
+                                    .readOrDeriveRecords()
                                     .values(),
                             catalog.getId());
                     return new LostOffsetReader(store, view, jobs, slices, branchEnds, isFinished::get)

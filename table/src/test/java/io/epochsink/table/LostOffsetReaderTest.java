@@ -422,22 +422,37 @@ class LostOffsetReaderTest extends SimulatedTableTest {
         assertThat(readLostOffsets("parcels")).containsExactly(500L, 500L);
     }
 
-    @Test
-    void damagedRecordOfADeletedJobDelaysNoSliceOfAnotherTopic() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void damagedRecordOfADeletedJobDelaysNoSliceOfAnotherTopic(int recordIndex) {
         TestJob deleted = startJob();
         commitEpoch(deleted, 7);
         recordDeletion(deleted);
         assertThat(readLostOffsets("other", ADDED_SLICES)).isEmpty();
         fixture.storage.putObject(
                 fixture.listObjects(fixture.getJobRecordDirectory() + "parcels/")
-                        .get(0),
+                        .get(recordIndex),
                 new byte[] {'{'});
 
-        var offsets = fixture.warehouse.readLostOffsets(TestJob.createSpec("other"), ADDED_SLICES, true);
+        assertThat(readLostOffsets("other", ADDED_SLICES)).isEmpty();
+    }
 
-        KnownIssue.expectFailure(
-                "A deleted job's record or last ledger entry is unreadable",
-                () -> assertThat(offsets).succeedsWithin(TableFixture.TIMEOUT));
+    /** Only the record of the deletion proves that the table had the second epoch. */
+    @Test
+    void damagedRecordIsNotDerivedFromARestoredWatermark() {
+        TestJob deleted = startJob();
+        commitEpoch(deleted, 7);
+        String backup = backUpTable();
+        commitEpoch(deleted, 7);
+        recordDeletion(deleted);
+        restoreTable(backup);
+        fixture.listObjects(fixture.getJobRecordDirectory() + "parcels/")
+                .forEach(location -> fixture.storage.putObject(location, new byte[] {'{'}));
+
+        assertThat(fixture.warehouse.readLostOffsets(TestJob.createSpec("other"), SLICES, true))
+                .failsWithin(TableFixture.TIMEOUT)
+                .withThrowableThat()
+                .withMessageContaining("is not JSON");
     }
 
     @Test

@@ -16,10 +16,12 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The job records of all tables that have had one name. Methods block. */
@@ -47,11 +49,18 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
     }
 
     public Map<String, JobRecord> readRecordsOfJobs(Predicate<String> includesJob) {
-        return readPrefix(directory, includesJob);
+        return readRecordsOfJobs(includesJob, location -> Optional.empty());
+    }
+
+    /** {@code fallback} takes the location of a record whose read has failed. If it returns none, the call fails. */
+    public Map<String, JobRecord> readRecordsOfJobs(
+            Predicate<String> includesJob, Function<String, Optional<JobRecord>> fallback) {
+        return readPrefix(directory, includesJob, fallback);
     }
 
     public Collection<JobRecord> readRecords(String job) {
-        return readPrefix(directory + job + "/", name -> true).values();
+        return readPrefix(directory + job + "/", name -> true, location -> Optional.empty())
+                .values();
     }
 
     /** A repetition, also a late one by a deposed committer, stores the same object again. */
@@ -103,18 +112,30 @@ public record JobRecordStore(ObjectStorage storage, String directory, Executor e
                 .join();
     }
 
-    private Map<String, JobRecord> readPrefix(String prefix, Predicate<String> includesJob) {
+    private Map<String, JobRecord> readPrefix(
+            String prefix, Predicate<String> includesJob, Function<String, Optional<JobRecord>> fallback) {
         Map<String, JobRecord> records = new ConcurrentSkipListMap<>();
         runInParallel(
                 Streams.stream(storage.listObjects(prefix))
                         .filter(object -> object.location().endsWith(EXTENSION))
                         .filter(object -> includesJob.test(parseJobName(object.location())))
                         .toList(),
-                object -> records.put(object.location(), cache.getOrRead(object, () -> readRecord(object.location()))));
+                object -> {
+                    String location = object.location();
+                    try {
+                        records.put(location, cache.getOrRead(object, () -> readRecord(location)));
+                    } catch (RuntimeException error) {
+                        records.put(location, fallback.apply(location).orElseThrow(() -> error));
+                    }
+                });
         return records;
     }
 
-    private static String parseJobName(String location) {
+    public static long parseGeneration(String location) {
+        return Long.parseLong(location.substring(location.lastIndexOf('/') + 1, location.lastIndexOf('-')));
+    }
+
+    public static String parseJobName(String location) {
         int end = location.lastIndexOf('/');
         return location.substring(location.lastIndexOf('/', end - 1) + 1, end);
     }

@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -74,10 +75,20 @@ public final class JobRecordMigration {
 
     /** Like {@link #readRecords()}, but may skip the records of other jobs than those that {@code includesJob} accepts. */
     public Map<String, JobRecord> readRecords(Predicate<String> includesJob) {
+        return readRecords(includesJob, location -> Optional.empty());
+    }
+
+    /** Like {@link #readRecords()}, but an unreadable record is no error if {@link DerivedRecords} proves its content. */
+    public Map<String, JobRecord> readOrDeriveRecords() {
+        return readRecords(job -> true, new DerivedRecords(store, table, catalogId)::deriveRecord);
+    }
+
+    private Map<String, JobRecord> readRecords(
+            Predicate<String> includesJob, Function<String, Optional<JobRecord>> fallback) {
         // The order matters: a listing from before the completion can lack records.
         boolean isComplete = isComplete();
         Map<String, JobRecord> records =
-                new TreeMap<>(store.readRecordsOfJobs(job -> !isComplete || includesJob.test(job)));
+                new TreeMap<>(store.readRecordsOfJobs(job -> !isComplete || includesJob.test(job), fallback));
         if (!isComplete) {
             records.putAll(deriveRecords(records.values()));
         }

@@ -12,3 +12,7 @@
 
 **A related bug that stays open.** After the last job is deleted with its catalog shut down, nodes refuse another catalog. To accept one would let a node with a mistyped address finish that
 deletion and its dead letters against a catalog that lacks the table. The two histories look the same, so a fix has to keep the pending work for the earlier catalog id.
+
+That was designed later, and not built: the state would set the pending deletions, drains and requests aside once no live node has its id, and take them back when one returns. But a third history looks the same too:
+the catalog is restored at a new address after its outage, and the nodes lack `epochsink.catalog-id`. Today they refuse to start, and log that remedy. With the change they would be ready, and the deleted job's dead letters would stay
+unpublished without an error. For a billing table, the refusal is the lesser harm.

@@ -20,3 +20,6 @@ start would create a thousand of them when a thousand jobs start.
 **Limit.** If the writer reaches only brokers that are cut off, nothing contradicts them.
 
 **Test.** `test_start_time_is_resolved_without_a_deposed_leader` failed before the fix, with no row saved. `test_new_topic_is_found_beside_a_fenced_broker` is the tester's case, which failed twice.
+
+**A relative that did not occur.** A restarted process does not exclude fenced brokers for a job that has slices, so by reading, such a broker could deny the topic for 10 s and stop the job. Two runs on real processes showed
+no stop: four jobs on three brokers for 14 s, and six jobs on two brokers for 120 s. The exclusion was therefore not extended. If every broker denies the topic, that looks like its deletion, and the job stops.

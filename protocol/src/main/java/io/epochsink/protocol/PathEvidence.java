@@ -33,6 +33,11 @@ public enum PathEvidence {
         return true;
     }
 
+    /** Returns the value of {@code JobState.hidden_mappings} for a null that {@code hiddenNameCount} names of {@code path} follow. */
+    public static String formatHiddenPath(String path, int hiddenNameCount) {
+        return hiddenNameCount + ":" + path;
+    }
+
     /** Returns the bit for the last name of the path, which is the only bit of {@link #FOUND}. */
     public int getBitIndex(int mappingIndex) {
         return getBitIndex(mappingIndex, 1);

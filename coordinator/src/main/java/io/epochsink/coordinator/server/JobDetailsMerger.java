@@ -60,6 +60,7 @@ final class JobDetailsMerger {
                 .setAdopted(job.getAdopted())
                 .setFailure(job.getFailure())
                 .putAllFoundMappings(job.getFoundMappingsMap())
+                .putAllHiddenMappings(job.getHiddenMappingsMap())
                 .build();
     }
 

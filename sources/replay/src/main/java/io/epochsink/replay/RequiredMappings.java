@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.epochsink.protocol.PathEvidence;
 import io.epochsink.protocol.v1.JobDetails;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.sources.binding.BindingReport;
 import io.epochsink.sources.options.ColumnMapping;
 import io.epochsink.sources.options.SourceSpecs;
 import java.util.BitSet;
@@ -22,13 +23,22 @@ final class RequiredMappings {
         mappings = listMappings(job.getSpec());
         unconfirmedColumns = job.getSpec().getUnconfirmedMappingsList();
         foundPathsByColumn = job.getFoundMappingsMap();
+        for (int index = 0; index < mappings.size(); index++) {
+            ColumnMapping mapping = mappings.get(index);
+            for (int count = 1; count <= PathEvidence.MAX_REMAINING_NAME_COUNT; count++) {
+                evidenceBits.set(
+                        PathEvidence.HIDDEN.getBitIndex(index, count),
+                        PathEvidence.formatHiddenPath(mapping.formatSource(), count)
+                                .equals(job.getHiddenMappingsMap().get(mapping.column())));
+            }
+        }
     }
 
     /** Returns the details of a deleted job with {@code spec} from its file. No command has checked the mappings of that. */
     static JobDetails describeDeletedJob(JobSpec spec) {
         JobSpec.Builder unchecked = spec.toBuilder();
         listMappings(spec).stream()
-                .filter(mapping -> !mapping.path().isEmpty())
+                .filter(mapping -> !mapping.path().isEmpty() && !BindingReport.isInSchemaFile(mapping, spec))
                 .map(ColumnMapping::column)
                 .filter(column -> !spec.getOptionalMappingsList().contains(column))
                 .forEach(unchecked::addUnconfirmedMappings);

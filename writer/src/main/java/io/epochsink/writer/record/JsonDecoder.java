@@ -234,6 +234,8 @@ public final class JsonDecoder implements RecordDecoder {
         if (hasScalar) {
             // Like an object without the next name, a scalar or a list refutes the routes that continue in it.
             row.getPathProgress().addObject(target.routes());
+        } else if (token == Token.ARRAY) {
+            row.getPathProgress().addNull(target.routes());
         }
         InvalidValueException mappingFailure =
                 token == Token.ARRAY && hasScalar ? target.findItemMappingFailure(route -> true) : null;

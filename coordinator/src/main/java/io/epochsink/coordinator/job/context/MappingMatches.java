@@ -54,7 +54,8 @@ public final class MappingMatches {
         Map<String, String> hidden = listUnconfirmedPaths(
                 job,
                 index -> countHiddenNames(job, index) > 0,
-                (mapping, index) -> formatHiddenPath(mapping, countHiddenNames(job, index)));
+                (mapping, index) ->
+                        PathEvidence.formatHiddenPath(mapping.formatSource(), countHiddenNames(job, index)));
         if (!hidden.equals(job.getHiddenMappingsMap())) {
             result.putAllHiddenMappings(hidden);
         }
@@ -104,15 +105,12 @@ public final class MappingMatches {
         String storedPath = job.getHiddenMappingsMap().get(mapping.column());
         for (int count = 1; count <= PathEvidence.MAX_REMAINING_NAME_COUNT; count++) {
             if (evidenceBits.get(PathEvidence.HIDDEN.getBitIndex(index, count))
-                    || (storedPath != null && storedPath.equals(formatHiddenPath(mapping, count)))) {
+                    || (storedPath != null
+                            && storedPath.equals(PathEvidence.formatHiddenPath(mapping.formatSource(), count)))) {
                 return count;
             }
         }
         return 0;
-    }
-
-    private static String formatHiddenPath(ColumnMapping mapping, int hiddenNameCount) {
-        return hiddenNameCount + ":" + mapping.formatSource();
     }
 
     private boolean isRefuted(JobState job, int index) {

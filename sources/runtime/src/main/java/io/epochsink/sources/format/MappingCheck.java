@@ -62,7 +62,12 @@ final class MappingCheck {
         return check;
     }
 
-    /** Returns whether a schema of one of the checks so far has the field of {@code mapping}. */
+    /** Notes that a record has the header of {@code mapping} with a null value, which its payload does not show. */
+    void confirmHeader(ColumnMapping mapping) {
+        confirmedMappings.add(mapping);
+    }
+
+    /** Returns whether a schema of one of the checks so far, or a null header, has the field of {@code mapping}. */
     boolean isConfirmed(ColumnMapping mapping) {
         return confirmedMappings.contains(mapping);
     }

@@ -188,6 +188,9 @@ public final class PayloadEncoder {
                 record.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : encodeNumber(record.timestamp());
             case HEADER -> {
                 Header header = record.headers().lastHeader(mapping.path().get(0));
+                if (header != null && header.value() == null) {
+                    format.mappingCheck().confirmHeader(mapping);
+                }
                 yield header == null || header.value() == null ? null : ByteBuffer.wrap(header.value());
             }
             case VALUE ->

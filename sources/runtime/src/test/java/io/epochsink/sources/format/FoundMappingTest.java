@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.protocol.PathEvidence;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +40,7 @@ class FoundMappingTest extends RegistryTest {
             amount             | value.id.cents     | {'id': null};{'id': 1}                        | [HIDDEN 1, REFUTED 1]
             amount             | value.price.cents  | {'price': null};{'price': [{'cents': 1}]}     | [HIDDEN 1, REFUTED 1]
             amount             | value.price.cents  | {'price': null};{'price': []}                 | [HIDDEN 1]
+            amount             | value.price.cents  | {'price': []}                                 | [HIDDEN 1]
             amount             | value.price.cnets  | {'price': null};{'price.cents': 1}            | [HIDDEN 1, REFUTED 1]
             amount             | value.price.cents  | {'price.tax': 1};{'price.cents': 1}           | [FOUND 1]
             amount             | value.price.cents  | {'price': null};{'prices.cents': 1}           | [HIDDEN 1]
@@ -80,6 +83,39 @@ class FoundMappingTest extends RegistryTest {
     @Test
     void undeclaredFieldOfATopicWithoutASubjectIsNotFound() throws IOException {
         assertThat(isFoundInAvroRecord("value.before.cnets")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            value.price.cents     | 'price.cents': {'type': 'integer'}                                                       | true
+            value.price.cents     | 'price': {'anyOf': [{'type': 'string'}, {'properties': {'cents': {'type': 'integer'}}}]} | true
+            value.price.cnets     | 'price': {'anyOf': [{'type': 'string'}, {'properties': {'cents': {'type': 'integer'}}}]} | false
+            value.price.cents     | 'price': {'additionalProperties': {'type': 'integer'}}                                   | false
+            value.parent.id       | 'parent': {'$ref': '#'}                                                                  | true
+            value.parent.parent.id | 'parent': {'$ref': '#'}                                                                 | true
+            value.parent.di       | 'parent': {'$ref': '#'}                                                                  | false
+            """)
+    void jsonSchemaConfirmsOnlyThePathsThatItDeclares(String path, String property, boolean isFound)
+            throws IOException {
+        FormatFixture job = createJob("json", Map.of("amount", path), "id long", "amount long");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+
+        job.listRows(registerJson("{'properties': {'id': {'type': 'integer'}, " + property + "}}")
+                .encodeRecord("{'id': 1}"));
+
+        assertThat(job.foundMappings.get(0)).isEqualTo(isFound);
+    }
+
+    @Test
+    void headerWithANullValueIsFound() throws IOException {
+        FormatFixture job = createJob("json", Map.of("trace", "header.trace"), "id long", "trace string");
+        ConsumerRecord<ByteBuffer, ByteBuffer> record = new ConsumerRecord<>(
+                job.topic, 0, 0, null, ByteBuffer.wrap(encodeLines("{'id': 1}").get(0)));
+        record.headers().add("trace", null);
+
+        job.stageRecords(List.of(record));
+
+        assertThat(listEvidence(job)).containsExactly("FOUND 1");
     }
 
     /** Returns the evidence of the first mapping, each with its count of remaining names. */

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Type;
@@ -92,10 +93,21 @@ public final class BindingReport {
     /** Returns whether one of {@code schemas} or their histories declares the field of {@code mapping}, and does not just permit it. */
     public static boolean declaresField(ColumnMapping mapping, Collection<RegisteredSchema> schemas) {
         return !mapping.path().isEmpty()
-                && listTypes(schemas).stream()
-                        .anyMatch(type -> RouteMatcher.findField(
-                                        type, mapping.path(), mapping.column().contains("."))
-                                .isPresent());
+                && Stream.concat(
+                                listTypes(schemas).stream(),
+                                schemas.stream().flatMap(schema -> schema.schema().listDeclaringTypes().stream()))
+                        .anyMatch(type -> SourceSchemas.declaresField(
+                                type, mapping.path(), mapping.column().contains(".")));
+    }
+
+    /** Returns whether the job of {@code spec} has a schema file that declares the field of {@code mapping}. */
+    public static boolean isInSchemaFile(ColumnMapping mapping, JobSpec spec) {
+        return mapping.origin() == ColumnMapping.Origin.VALUE
+                && SourceSpecs.parseOptions(spec.getSource()) instanceof KafkaOptions kafka
+                && declaresField(
+                        mapping,
+                        new SourceSchemas(kafka, Map.of())
+                                .parseSchemaFile().stream().toList());
     }
 
     private static List<SourceType> listTypes(Collection<RegisteredSchema> schemas) {

@@ -47,10 +47,8 @@ final class SourceSchemas {
             SourceType member = object.findMember(path.get(0));
             return (member != null && mayHaveField(member, path.subList(1, path.size()), entersItems))
                     || object.getFields().stream().anyMatch(field -> {
-                        int count = Target.countNamesOfKey(path, field.name());
-                        return count > 0
-                                && String.join(".", path.subList(0, count)).equals(field.name())
-                                && mayHaveField(field.type(), path.subList(count, path.size()), entersItems);
+                        int count = countExactNames(path, field.name());
+                        return count > 0 && mayHaveField(field.type(), path.subList(count, path.size()), entersItems);
                     });
         }
         if (type instanceof SourceType.ListOf list) {
@@ -58,6 +56,35 @@ final class SourceSchemas {
         }
         return !(type instanceof SourceType.Struct || type instanceof SourceType.Union)
                 || RouteMatcher.findField(type, path, entersItems).isPresent();
+    }
+
+    /** Returns whether {@code type} or one of its alternatives declares {@code path}. A JSON key can spell several names. */
+    static boolean declaresField(SourceType type, List<String> path, boolean entersItems) {
+        if (path.isEmpty()) {
+            return true;
+        }
+        if (type instanceof SourceType.Combination combination) {
+            return combination.parts().stream().anyMatch(part -> declaresField(part, path, entersItems));
+        }
+        if (type instanceof SourceType.Recursion recursion) {
+            // The items of a recursive list consume no name of the path, so entering them would not end.
+            return declaresField(recursion.getTarget(), path, /* entersItems= */ false);
+        }
+        if (type instanceof SourceType.Struct object && object.getName().isEmpty()) {
+            return object.getFields().stream().anyMatch(field -> {
+                int count = countExactNames(path, field.name());
+                return count > 0 && declaresField(field.type(), path.subList(count, path.size()), entersItems);
+            });
+        }
+        return (entersItems && type.findItemType().isPresent())
+                ? declaresField(type.findItemType().get(), path, true)
+                : RouteMatcher.findField(type, path, entersItems).isPresent();
+    }
+
+    /** Returns how many leading names of {@code path} the property {@code key} spells in their letter case, or 0. */
+    private static int countExactNames(List<String> path, String key) {
+        int count = Target.countNamesOfKey(path, key);
+        return String.join(".", path.subList(0, count)).equals(key) ? count : 0;
     }
 
     static String describeMissingField(ColumnMapping mapping) {

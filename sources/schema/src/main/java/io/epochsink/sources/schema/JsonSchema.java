@@ -25,8 +25,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A JSON Schema. It gives the types of new columns and the units of times; records are checked against the table. */
-record JsonSchema(SourceType recordType) implements RecordSchema {
+/**
+ * A JSON Schema. It gives the types of new columns and the units of times; records are checked against the table.
+ *
+ * @param recursiveType like {@code recordType}, but it also declares the fields below each recursive reference
+ */
+record JsonSchema(SourceType recordType, SourceType recursiveType) implements RecordSchema {
     /** A string column also takes the JSON text of an object or array whose type is open or recursive. */
     private static final Scalar STRING = Scalar.ofName("string");
     /** Definitions that refer to one another can expand exponentially. */
@@ -41,10 +45,16 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
         for (Map.Entry<String, String> text : texts.entrySet()) {
             converter.documents.put(text.getKey(), mapper.readTree(text.getValue()));
         }
-        return new JsonSchema(converter
-                .convertReference("#", List.copyOf(texts.keySet()).get(texts.size() - 1))
-                .map(Converter::convertOpenObject)
-                .orElse(STRING));
+        String rootName = List.copyOf(texts.keySet()).get(texts.size() - 1);
+        SourceType recordType = converter.convertDocument(rootName);
+        return new JsonSchema(
+                recordType,
+                converter.hasOmittedRecursion ? converter.createWithRecursion().convertDocument(rootName) : recordType);
+    }
+
+    @Override
+    public List<SourceType> listDeclaringTypes() {
+        return List.of(recursiveType);
     }
 
     @Override
@@ -79,6 +89,20 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
 
         /** Without a unit of time, the types of keys outside {@code properties} change no value. */
         private boolean mentionsUnit;
+
+        private boolean keepsRecursion;
+        private boolean hasOmittedRecursion;
+
+        private Converter createWithRecursion() {
+            Converter converter = new Converter();
+            converter.documents.putAll(documents);
+            converter.keepsRecursion = true;
+            return converter;
+        }
+
+        private SourceType convertDocument(String name) {
+            return convertReference("#", name).map(Converter::convertOpenObject).orElse(STRING);
+        }
 
         /** A value satisfies the schema's own keywords, its reference, all of {@code allOf}, and one alternative. */
         private Optional<SourceType> convertSchema(JsonNode schema, String documentName) {
@@ -228,9 +252,10 @@ record JsonSchema(SourceType recordType) implements RecordSchema {
             EnclosingSchema enclosing =
                     enclosingSchemas.putIfAbsent(target, new EnclosingSchema(valueDepth, recursion));
             if (enclosing != null) {
+                hasOmittedRecursion = !mentionsUnit;
                 // A reference to a schema of the same value declares nothing, and would never resolve.
                 return Optional.of(
-                        mentionsUnit && enclosing.valueDepth < valueDepth
+                        (mentionsUnit || keepsRecursion) && enclosing.valueDepth < valueDepth
                                 ? JsonTypes.combineTypes(List.of(enclosing.reference), true)
                                 : STRING);
             }

@@ -39,5 +39,10 @@ public sealed interface RecordSchema permits AvroSchema, ProtobufSchema, JsonSch
         return List.of(deriveRecordType(Optional.empty()));
     }
 
+    /** Like {@link #listRecordTypes}, with the fields that define no column. */
+    default List<SourceType> listDeclaringTypes() {
+        return listRecordTypes();
+    }
+
     FormatOptions.Format getFormat();
 }

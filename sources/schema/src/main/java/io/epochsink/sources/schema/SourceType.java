@@ -178,7 +178,7 @@ public sealed interface SourceType extends JsonBinding.Declaration {
         @Nullable
         SourceType target;
 
-        SourceType getTarget() {
+        public SourceType getTarget() {
             return target == null ? Scalar.ofName("string") : target;
         }
     }

@@ -16,3 +16,6 @@ The state is now parsed one job at a time, and takes the equal slices from the p
 Nothing limits the slices of a cluster, so the state itself can fill the heap. A total would be a new stop for jobs, and must be equal on nodes with different heaps. The README lists it.
 
 **Tests.** In `StoredFormatsTest`: `snapshotIsWrittenWithoutASerializedCopy`, `installedSnapshotSharesTheEqualSlicesOfTheCurrentState`, and `streamedSnapshotEqualsTheSerializedMessage` for the format.
+
+**The test's bound.** Its first form limited the call's total allocation to a quarter of the state. That was wrong: the streaming code allocates 3.3 MB for a state of 3.0 MB, in small pieces.
+A limit on each write replaced it, which a model reviewer showed to pass for a chunked copy. The test now also limits the allocation between two writes, and fails for such a copy.

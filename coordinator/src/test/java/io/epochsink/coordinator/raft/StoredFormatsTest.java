@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.ByteSource;
+import com.sun.management.ThreadMXBean;
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobState;
@@ -13,6 +14,7 @@ import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.Snapshot;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -70,6 +72,22 @@ class StoredFormatsTest {
         });
 
         assertThat(Collections.max(writeLengths)).isLessThan(64 << 10);
+
+        // The first call has loaded the classes. Protobuf allocates short-lived buffers, so the total has no bound.
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        List<Long> allocatedBytes = new ArrayList<>(List.of(threads.getCurrentThreadAllocatedBytes()));
+        StoredFormats.writeSnapshot(state, Optional.empty(), new ByteArrayOutputStream() {
+            @Override
+            public synchronized void write(byte[] bytes, int offset, int length) {
+                allocatedBytes.add(threads.getCurrentThreadAllocatedBytes());
+            }
+        });
+        assertThat(IntStream.range(1, allocatedBytes.size())
+                        .mapToLong(index -> allocatedBytes.get(index) - allocatedBytes.get(index - 1))
+                        .max()
+                        .orElseThrow())
+                .as("bytes allocated between two writes")
+                .isLessThan(state.getSerializedSize() / 4);
     }
 
     @Test

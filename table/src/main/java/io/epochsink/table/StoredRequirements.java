@@ -3,6 +3,8 @@ package io.epochsink.table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Collections2;
@@ -49,8 +51,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
@@ -91,11 +95,15 @@ record StoredRequirements(
         String directory = JobRequirement.getDirectory(table.getLocations());
         List<String> locations = Streams.stream(storage.listObjects(directory))
                 .map(StoredObject::location)
-                .filter(location -> location.endsWith(".json"))
+                .filter(location ->
+                        location.endsWith(".json") && mayApplyTo(spec, location.substring(directory.length())))
                 .toList();
+        Supplier<Map<String, JobRequirement>> derived =
+                Suppliers.memoize(() -> deriveColumnRequirements(table, spec, catalogId))::get;
         Map<String, JobRequirement> requirementsByLocation = new ConcurrentSkipListMap<>();
         store.runInParallel(
-                locations, location -> requirementsByLocation.put(location, getOrRead(cache, storage, location)));
+                locations,
+                location -> requirementsByLocation.put(location, getOrRead(cache, derived, storage, location)));
         List<JobRequirement> requirements = new ArrayList<>();
         List<JobRequirement> otherTruncations = new ArrayList<>();
         requirementsByLocation.forEach((location, stored) -> {
@@ -108,7 +116,27 @@ record StoredRequirements(
                 requirements, otherTruncations, readOtherOffsets(store, table, job, otherTruncations), catalogId);
     }
 
-    /** An unreadable position counts as one that has passed its job's truncations, so that it stops no other job. */
+    /** {@code relativePath} is {@code JOB/SLICE/HASH.json} for a truncation, which concerns only the jobs of the slice's topic. */
+    private static boolean mayApplyTo(JobSpec spec, String relativePath) {
+        List<String> segments = Splitter.on('/').splitToList(relativePath);
+        return segments.size() != 3 || KafkaSourceKeys.hasTopicOf(spec.getSource(), segments.get(1));
+    }
+
+    /** Returns, by location, the requirements of the schemas in the table's metadata. Their objects need not be read. */
+    private static Map<String, JobRequirement> deriveColumnRequirements(
+            LoadedTable table, JobSpec spec, String catalogId) {
+        Map<String, JobRequirement> requirements = new HashMap<>();
+        for (Schema schema : table.getMetadata().schemas()) {
+            JobRequirement requirement = JobRequirement.createForSchema(spec.getTable(), catalogId, schema);
+            requirements.put(requirement.getLocation(table.getLocations(), spec.getName()), requirement);
+        }
+        return requirements;
+    }
+
+    /**
+     * A lost position counts as one that has passed its job's truncations, so that it stops no other job. A failed read is
+     * ignored if the other positions have passed all {@code truncations}.
+     */
     private static Map<SliceKey, Long> readOtherOffsets(
             JobRecordStore store, LoadedTable table, String job, List<JobRequirement> truncations) {
         Map<SliceKey, Long> offsets = new ConcurrentHashMap<>();
@@ -118,6 +146,7 @@ record StoredRequirements(
         List<String> otherJobs = slices.isEmpty()
                 ? List.of()
                 : List.copyOf(Sets.difference(table.getWatermarks().keySet(), Set.of(job)));
+        AtomicReference<RuntimeException> readFailure = new AtomicReference<>();
         store.runInParallel(otherJobs, other -> {
             Watermark watermark = table.findWatermark(other).orElseThrow();
             try {
@@ -130,15 +159,30 @@ record StoredRequirements(
                         .filter(stored -> stored.jobUuid().equals(watermark.jobUuid()))
                         .forEach(stored ->
                                 offsets.put(requireNonNull(stored.truncation()).slice(), Long.MAX_VALUE));
+            } catch (RuntimeException failure) {
+                readFailure.set(failure);
             }
         });
+        RuntimeException failure = readFailure.get();
+        if (failure != null
+                && truncations.stream()
+                        .map(stored -> requireNonNull(stored.truncation()))
+                        .anyMatch(truncation -> offsets.getOrDefault(truncation.slice(), 0L) < truncation.offset())) {
+            throw failure;
+        }
         return offsets;
     }
 
     private static JobRequirement getOrRead(
-            Cache<String, JobRequirement> cache, ObjectStorage storage, String location) {
+            Cache<String, JobRequirement> cache,
+            Supplier<Map<String, JobRequirement>> derived,
+            ObjectStorage storage,
+            String location) {
         try {
-            return cache.get(location, () -> readObject(storage, location, JobRequirement.class));
+            return cache.get(
+                    location,
+                    () -> Objects.requireNonNullElseGet(
+                            derived.get().get(location), () -> readObject(storage, location, JobRequirement.class)));
         } catch (ExecutionException | UncheckedExecutionException e) {
             throw new CompletionException(e.getCause());
         }

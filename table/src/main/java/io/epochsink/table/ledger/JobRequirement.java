@@ -60,10 +60,18 @@ public record JobRequirement(
         return locations.ledger() + "/requirements/";
     }
 
-    /** The name has the hash of the content, so a repetition stores the same object again. */
-    String getLocation(TableLocations locations, String job) {
+    /** Returns the requirement of a table's jobs for {@code schema}. */
+    public static JobRequirement createForSchema(String table, String catalogId, Schema schema) {
+        return new JobRequirement("", table, catalogId, ColumnHistory.listNames(schema), listColumnTypes(schema), null);
+    }
+
+    /**
+     * The name has the hash of the content, so a repetition stores the same object again. The path of a truncation has its
+     * slice, so that jobs of other topics need not read it.
+     */
+    public String getLocation(TableLocations locations, String job) {
         return getDirectory(locations)
-                + (truncation == null ? "" : job + "/")
+                + (truncation == null ? "" : job + "/" + truncation.slice().name() + "/")
                 + Hashing.sha256().hashBytes(encodeJson()).toString().substring(0, 32) + ".json";
     }
 

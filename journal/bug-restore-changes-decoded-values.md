@@ -25,4 +25,4 @@ These were compared by reading.
 
 **Cost.** One listing and one upload before a job's first round and after such an update; a listing and a read after a node's start. Generators have none.
 
-**Limits.** Changes before the upgrade are unknown. A job under another name has its own definition. Restored state passes if no epoch has followed the update. The count is that of the committed epochs, so a backup from between those and the epochs that were prepared at the update passes; a paused job has none.
+**Limits.** Changes before the upgrade are unknown. A job under another name has its own definition. Later entries cover [restored state without a later epoch](bug-restored-state-lacks-an-update.md) and [upgraded jobs](bug-upgraded-job-has-no-decoding.md). The count is that of the committed epochs, so a backup from between those and the epochs that were prepared at the update passes; a paused job has none.

@@ -2,13 +2,21 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.coordinator.state.ClusterTransitions;
+import io.epochsink.coordinator.state.Commands;
+import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
+import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.LogRecord;
+import io.epochsink.protocol.v1.ReplaceSpec;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.events.EventModel;
+import io.epochsink.tablesim.api.Fault;
+import io.epochsink.tablesim.api.Target;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -304,6 +312,171 @@ class ResubmissionTest extends SimulatedTableTest {
     }
 
     @Test
+    void restoreOfTableAndStateToJustBeforeAnUpdateStopsTheJob() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        JobState restored = submitJob(job).toBuilder().clearVerifiedTerm().build();
+        String backup = backUpTable();
+        try (TestNode node = startNode(job, restored)) {
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+            // Each update starts a term, and the restored cluster has fewer when it repeats the last one.
+            assertThat(updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_MICROSECONDS)
+                            .getFailure())
+                    .isEmpty();
+            assertThat(updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS)
+                            .getFailure())
+                    .isEmpty();
+            assertThat(updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_SECONDS)
+                            .getFailure())
+                    .isEmpty();
+        }
+        committer.commitEpoch(job);
+        restoreTable(backup);
+
+        try (TestNode node = startNode(job, restored)) {
+            assertThat(waitForDecision(node, job.getName()).getFailure()).contains("other values of timestamp_unit");
+
+            updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_SECONDS);
+            node.alterJob(job, AlterJob.newBuilder().setPaused(false));
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+            assertThat(updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_MILLISECONDS)
+                            .getFailure())
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void firstUpdateAfterAnUpgradeIsRecordedAsAChange(boolean isFailed) {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        JobState.Builder upgraded = TestNode.createState(job).getJobsOrThrow(job.getName()).toBuilder();
+
+        try (TestNode node = startNode(
+                job, upgraded.setFailure(isFailed ? "A record is bad" : "").build())) {
+            updateUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_SECONDS);
+            node.alterJob(job, AlterJob.newBuilder().setPaused(false));
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+        }
+        restoreTable(backup);
+
+        assertThat(submitJob(job).getFailure()).contains("timestamp_unit changed after 12 records");
+    }
+
+    @Test
+    void firstUpdateAfterAnUpgradeWaitsForTheBaselineAndEpochsDoNot() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+
+        try (var denial =
+                        fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/decodings/parcels/0-"));
+                TestNode node = new TestNode(fixture, TestNode.createState(job))) {
+            node.saveEpochs(job, job.prepareEpoch());
+            replaceUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_SECONDS);
+            TableFixture.waitUntil(
+                    "the status names the upload",
+                    () -> node.getTableStatus().getBlockedBy().contains("store the decoding of job parcels"));
+            denial.close();
+            assertThat(waitForDecision(node, job.getName()).getFailure()).isEmpty();
+        }
+        restoreTable(backup);
+
+        assertThat(submitJob(job).getFailure()).contains("timestamp_unit changed after 12 records");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void updateThatPrecedesTheRecordOfACheckIsCheckedToo(boolean isAdopted) {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        JobState initial =
+                isAdopted ? submitJob(job).toBuilder().clearVerifiedTerm().build() : createSubmission(job);
+        job.changeState(state -> state.getSpecBuilder().setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS));
+        LogRecord update = ClusterTransitions.newRecord()
+                .setCommand(Commands.beginCommand(TestNode.createState(job), "update").toBuilder()
+                        .setSubject(Commands.formatJobSubject(job.getName())))
+                .setAlterJob(AlterJob.newBuilder()
+                        .setJob(job.getName())
+                        .setReplaceSpec(ReplaceSpec.newBuilder()
+                                .setExpected(initial.getSpec())
+                                .setSpec(job.getState().getSpec())))
+                .build();
+
+        try (TestNode node = startNodeWithHeldLoad(
+                job,
+                initial,
+                held -> held.insertRecordBefore(
+                        record -> record.getCommitterRecord().getUpdatesList().stream()
+                                .anyMatch(change -> change.hasVerifyTerm() || change.hasAdoptWatermark()),
+                        update))) {
+            JobState checked = waitForDecision(node, job.getName());
+            assertThat(checked.getFailure()).isEmpty();
+            assertThat(checked.getSpec()).isEqualTo(job.getState().getSpec());
+        }
+        // Without the record of the update, the next check would store the change with its own record count.
+        restoreTable(backup);
+
+        assertThat(submitJob(job).getFailure()).contains("timestamp_unit changed after 12 records");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"topic\": \"u\"}", "{}"})
+    void deniedTruncationStopsNoJobWithoutItsTopic(String optionsJson) {
+        TestJob job = startJobWithTruncation();
+        job.changeState(state -> state.getSpecBuilder().getSourceBuilder().setOptionsJson(optionsJson));
+        fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/requirements/parcels/"));
+
+        assertThat(submitUnderName(job, "other").getFailure()).isEmpty();
+    }
+
+    @Test
+    void deniedPositionOfAThirdJobIsNotNeededToPassATruncation() {
+        TestJob third = fixture.startJob(committer, TestJob.createSpec("third"));
+        committer.commitEpoch(third);
+        TestJob job = startJobWithTruncation();
+        fixture.simulator.addFault(
+                Fault.error(Target.GET, 403).forSubstring(third.getState().getUuid()));
+        replaceCommitter();
+        JobSpec successor =
+                job.getState().getSpec().toBuilder().setName("successor").build();
+
+        assertThat(committer.store().readRequirements(committer.loadTable(), successor))
+                .succeedsWithin(TableFixture.TIMEOUT);
+    }
+
+    @Test
+    void deniedRequirementOfASchemaInTheMetadataStopsNoJob() {
+        TestJob job = startIgnoringJob();
+        changeSchema(job, schema -> schema.addColumn("note", Types.StringType.get()));
+        fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/requirements/"));
+
+        assertThat(submitJob(job).getFailure()).isEmpty();
+    }
+
+    @Test
+    void deniedRequirementOfALostSchemaMakesTheJobWait() {
+        TestJob job = startIgnoringJob();
+        String backup = backUpTable();
+        changeSchema(job, schema -> schema.addColumn("note", Types.StringType.get()));
+        restoreTable(backup);
+
+        try (var denial =
+                        fixture.simulator.addFault(Fault.error(Target.GET, 403).forSubstring("/requirements/"));
+                TestNode node = startNode(job, createSubmission(job))) {
+            TableFixture.waitUntil(
+                    "the status names the read",
+                    () -> node.getTableStatus().getBlockedBy().contains("read the requirements of job parcels"));
+            denial.close();
+            assertThat(waitForDecision(node, job.getName()).getFailure()).contains("lacks the columns note,");
+        }
+    }
+
+    @Test
     void acceptedEpochsAreNoSavedInput() {
         TestJob second = replaceRolledBackJob(startKafkaJob("first"));
 
@@ -430,13 +603,42 @@ class ResubmissionTest extends SimulatedTableTest {
     private TestJob startKafkaJob(String name) {
         TestJob job = fixture.startJob(
                 committer,
-                TestJob.createSpec(name).toBuilder().clearFixedSliceCount().build());
+                TestJob.createSpec(name).toBuilder()
+                        .clearFixedSliceCount()
+                        .setWriterCount(1)
+                        .setMinWriterCount(1)
+                        .setEpochIntervalMs(1_000)
+                        .setMaxSnapshotsPerRequest(1)
+                        .build());
         setAcceptedTruncation(job, "");
         for (String slice : List.of("t-0", "t-1")) {
             job.changeState(
                     state -> state.addSlices(Slice.newBuilder().setName(slice).setIdentity(TOPIC_ID)));
         }
         return job;
+    }
+
+    private TestJob startJobWithTruncation() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        setAcceptedTruncation(job, "3");
+        committer.commitEpoch(job);
+        return job;
+    }
+
+    private static void replaceUnit(TestNode node, TestJob job, TimestampUnit unit) {
+        job.changeState(state -> state.getSpecBuilder().setTimestampUnit(unit));
+        ReplaceSpec.Builder change = ReplaceSpec.newBuilder()
+                .setExpected(node.getState().getJobsOrThrow(job.getName()).getSpec())
+                .setSpec(job.getState().getSpec());
+        node.alterJob(job, AlterJob.newBuilder().setReplaceSpec(change));
+    }
+
+    private static JobState updateUnit(TestNode node, TestJob job, TimestampUnit unit) {
+        replaceUnit(node, job, unit);
+        JobState decided = waitForDecision(node, job.getName());
+        assertThat(decided.getSpec().getTimestampUnit()).isEqualTo(unit);
+        return decided;
     }
 
     private static void setAcceptedTruncation(TestJob job, String offset) {
@@ -485,6 +687,15 @@ class ResubmissionTest extends SimulatedTableTest {
                         .clearJobs()
                         .putJobs(initial.getSpec().getName(), initial)
                         .build());
+    }
+
+    /** The committer loads the table only after {@code setUp} has returned. */
+    private TestNode startNodeWithHeldLoad(TestJob job, JobState initial, Consumer<TestNode> setUp) {
+        try (var unused = fixture.simulator.addFault(Fault.hold(Target.TABLE_LOAD))) {
+            TestNode node = startNode(job, initial);
+            setUp.accept(node);
+            return node;
+        }
     }
 
     /** Waits until the job has failed or may start a round, and returns its state. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** A coordinator node that owns only the committer of the fixture's table. The test acts as the job's coordinator. */
@@ -37,6 +38,7 @@ final class TestNode implements AutoCloseable {
     private final AtomicInteger failedAppendCount = new AtomicInteger();
     private volatile boolean isDisconnected;
     private volatile Consumer<ClusterState> stateObserver = unused -> {};
+    private volatile Consumer<LogRecord> appendObserver = unused -> {};
     private boolean closed;
 
     TestNode(TableFixture fixture, ClusterState initialState) {
@@ -166,6 +168,16 @@ final class TestNode implements AutoCloseable {
                 .join();
     }
 
+    /** Applies {@code inserted} just before the first record of the node that passes {@code filter}. */
+    void insertRecordBefore(Predicate<LogRecord> filter, LogRecord inserted) {
+        appendObserver = record -> {
+            if (filter.test(record)) {
+                appendObserver = later -> {};
+                var unused = appendRecord(inserted);
+            }
+        };
+    }
+
     /** Makes every later append fail, as on a node that was removed. */
     void disconnectLog() {
         isDisconnected = true;
@@ -202,6 +214,7 @@ final class TestNode implements AutoCloseable {
             failedAppendCount.incrementAndGet();
             return CompletableFuture.failedFuture(new IllegalStateException("The node has no contact with a quorum"));
         }
+        appendObserver.accept(record);
         return changeState(current ->
                         ClusterTransitions.applyRecord(current, record).state())
                 .thenApply(done -> ApplyResult.getDefaultInstance());

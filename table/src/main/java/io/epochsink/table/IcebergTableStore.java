@@ -261,11 +261,18 @@ final class IcebergTableStore implements TableStore {
 
     @Override
     public CompletableFuture<Optional<String>> checkDecoding(
-            TableView view, JobSpec job, Checkpoint position, boolean isStateOutdated) {
+            TableView view, JobState job, Checkpoint position, boolean isStateOutdated) {
         LoadedTable table = (LoadedTable) view;
         return calls.submitCall(
                 () -> new DecodingHistory(client.openJobRecords(table, calls), table, job, catalog.getId())
                         .checkAndStore(position, isStateOutdated));
+    }
+
+    @Override
+    public CompletableFuture<Void> storeFirstDecoding(TableView view, JobState job) {
+        LoadedTable table = (LoadedTable) view;
+        return calls.submitAction(() ->
+                new DecodingHistory(client.openJobRecords(table, calls), table, job, catalog.getId()).storeIfEmpty());
     }
 
     @Override

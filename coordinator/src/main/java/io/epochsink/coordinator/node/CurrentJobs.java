@@ -28,7 +28,7 @@ final class CurrentJobs {
             change.listJobs().forEach(job -> {
                 String name = job.getSpec().getName();
                 JobState before = previous.getJobsOrDefault(name, JobState.getDefaultInstance());
-                if (before.getAdopted() && !hasSameInput(before.getSpec(), job.getSpec())) {
+                if (!hasSameInput(before.getSpec(), job.getSpec())) {
                     names.remove(name);
                 } else if (hasAdvanced(before, job)) {
                     names.add(name);
@@ -51,7 +51,8 @@ final class CurrentJobs {
     /** A committed epoch proves nothing, because a lagging replica can show an epoch that the backup has as prepared. */
     private static boolean hasAdvanced(JobState before, JobState after) {
         return (after.getAdopted() && !before.getAdopted())
-                || after.getVerifiedTerm() > before.getVerifiedTerm()
+                // The verification of an earlier term may precede an update.
+                || (after.getVerifiedTerm() > before.getVerifiedTerm() && Jobs.isVerified(after))
                 || Jobs.getLastPrepared(after).getEpoch()
                         > Jobs.getLastPrepared(before).getEpoch();
     }

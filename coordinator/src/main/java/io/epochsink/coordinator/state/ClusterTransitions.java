@@ -275,9 +275,14 @@ public final class ClusterTransitions {
                 state,
                 JobState.newBuilder()
                         .setSpec(record.getSpec())
+                        .setSpecTerm(getNextSpecTerm(state))
                         .setUuid(record.getProposedUuid())
                         .setSubmittedTableUuid(record.getTableUuid())
                         .build());
+    }
+
+    private static long getNextSpecTerm(ClusterState state) {
+        return FormatVersions.hasVersion(state, 6) ? state.getLastTerm() + 1 : 0;
     }
 
     private static ClusterState alterJob(ClusterState state, AlterJob record) throws RejectedRecordException {
@@ -318,7 +323,10 @@ public final class ClusterTransitions {
         }
         require(job.getSpec().equals(change.getExpected()), "The job was changed meanwhile; repeat the update");
         JobDefinitions.validateUpdate(job.getSpec(), change.getSpec());
-        JobState.Builder next = job.toBuilder().setSpec(change.getSpec()).clearDefinedMinWriterCount();
+        JobState.Builder next = job.toBuilder()
+                .setSpec(change.getSpec())
+                .setSpecTerm(getNextSpecTerm(state))
+                .clearDefinedMinWriterCount();
         if (change.getChangesInput()) {
             next.setPreviousInputEpoch(Jobs.getLastPrepared(job).getEpoch());
         }

@@ -37,6 +37,7 @@ final class JobReconciler {
 
     private final CommitContext context;
     private final SuccessorCheck successors;
+    private final DecodingBaseline baseline;
     private JobState job;
     private TermVerifier termVerifier;
     private CommittedFileCheck fileCheck;
@@ -60,7 +61,8 @@ final class JobReconciler {
         this.context = context;
         termVerifier = new TermVerifier(context);
         fileCheck = new CommittedFileCheck(context, job.getSpec().getName());
-        requirementCheck = new RequirementCheck(context, job.getSpec().getName());
+        baseline = new DecodingBaseline(context, job);
+        requirementCheck = new RequirementCheck(context, job.getSpec().getName(), baseline);
         this.job = job;
         refusalNanos = context.loop.getNanoTime();
     }
@@ -77,7 +79,7 @@ final class JobReconciler {
         if (Jobs.isFailed(job) && !Jobs.isFailed(next)) {
             termVerifier = new TermVerifier(context);
             fileCheck = new CommittedFileCheck(context, getName());
-            requirementCheck = new RequirementCheck(context, getName());
+            requirementCheck = new RequirementCheck(context, getName(), baseline);
         }
         if (Jobs.isFailed(job) || Jobs.isFailed(next)) {
             // After a resume, everything is checked again.
@@ -147,6 +149,7 @@ final class JobReconciler {
                 && unconfirmedRollback == null
                 && failure == null
                 && !fileCheck.isPending()
+                && !baseline.isPending()
                 && !awaitsSuccessorCheck
                 && Jobs.isVerified(job)
                 && job.getLayout().getSchemaRefusal().isEmpty();
@@ -189,6 +192,9 @@ final class JobReconciler {
             }
         } else if (comparison instanceof Comparison.TableBehind behind) {
             plan.setRollback(behind.reason());
+        }
+        if (Jobs.isVerified(job) || Jobs.isFailed(job)) {
+            baseline.startDueUpload(view);
         }
         if (Jobs.isFailed(job) || failure != null) {
             return;
@@ -385,7 +391,8 @@ final class JobReconciler {
     }
 
     private void addUpdate(CommitPlan plan, JobUpdate.Builder update) {
-        if (update.hasFailJob()) {
+        // Both follow from checks of the job's spec, which an update can replace before the record is applied.
+        if (update.hasFailJob() || update.hasAdoptWatermark()) {
             update.setExpectedCommandDigest(job.getCommandDigest());
         }
         plan.addUpdate(update.setJob(getName()).setJobUuid(job.getUuid()).build());

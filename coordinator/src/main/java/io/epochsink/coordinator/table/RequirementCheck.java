@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class RequirementCheck {
     private final CommitContext context;
     private final CallSlot calls;
+    private final DecodingBaseline baseline;
+    private boolean awaitsBaseline;
     private @Nullable JobRequirements requirements;
     private Optional<String> decodingError = Optional.empty();
 
@@ -27,8 +29,9 @@ final class RequirementCheck {
     private @Nullable JobSpec requirementsSpec;
     private @Nullable JobSpec decodingSpec;
 
-    RequirementCheck(CommitContext context, String job) {
+    RequirementCheck(CommitContext context, String job, DecodingBaseline baseline) {
         this.context = context;
+        this.baseline = baseline;
         calls = new CallSlot(context.createPlannerContext(), "read the requirements of job " + job, Adoption.BACKOFF);
     }
 
@@ -68,15 +71,23 @@ final class RequirementCheck {
 
     private boolean checkDecoding(JobState job, TableView view, JobPosition position) {
         JobSpec spec = job.getSpec();
+        awaitsBaseline = baseline.isPendingBefore(spec);
+        if (awaitsBaseline) {
+            baseline.startDueUpload(view);
+            return false;
+        }
         if (!Objects.equals(spec, decodingSpec)) {
             if (calls.isFree()) {
+                // The call may store another decoding, which invalidates the previous result.
+                decodingSpec = null;
                 boolean isStateOutdated = job.getAdopted()
                         && position.checkpoint().getEpoch()
                                 > Jobs.getLastPrepared(job).getEpoch();
                 calls.startCall(
-                        context.store.checkDecoding(view, spec, position.checkpoint(), isStateOutdated), error -> {
+                        context.store.checkDecoding(view, job, position.checkpoint(), isStateOutdated), error -> {
                             decodingError = error;
                             decodingSpec = spec;
+                            baseline.markStored();
                         });
             }
             return false;
@@ -88,11 +99,15 @@ final class RequirementCheck {
     }
 
     String getError() {
-        return calls.getError();
+        return awaitsBaseline && baseline.isPending() ? baseline.getError() : calls.getError();
+    }
+
+    static boolean hasRequirements(JobState job) {
+        return !job.getSpec().getSource().getType().equals("generator");
     }
 
     private boolean needsCheck(JobState job) {
-        return !job.getSpec().getSource().getType().equals("generator")
+        return hasRequirements(job)
                 && !(job.getAdopted()
                         && context.environment.isJobCurrent().test(job.getSpec().getName()));
     }

@@ -446,7 +446,7 @@ class RestoredJobTest {
                     case "readRequirements" -> completedFuture(JobRequirements.NONE);
                     case "loadTable" -> completedFuture(new View(new TreeMap<>(watermarks), lastJob));
                     case "checkDecoding" -> completedFuture(Optional.empty());
-                    case "recordActivation" -> completedFuture(null);
+                    case "recordActivation", "storeFirstDecoding" -> completedFuture(null);
                     case "readSavedPosition" ->
                         readError != null
                                 ? CompletableFuture.failedFuture(readError)

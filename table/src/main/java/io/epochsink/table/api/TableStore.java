@@ -88,14 +88,19 @@ public interface TableStore extends AutoCloseable {
     }
 
     /**
-     * Returns why {@code job} must not continue at {@code position}: it has saved later records under more than one definition.
-     * Otherwise it stores that the job's definition applies from there. {@code view} has the job's watermark.
+     * Returns why {@code job} must not continue at {@code position}: it has saved later records under more than one definition,
+     * or its state lacks an update. Otherwise it stores that the job's definition applies from there. {@code view} has the job's watermark.
      *
      * @param isStateOutdated whether the table has epochs that the job's state lacks, so that {@code job} may lack an update too
      */
     default CompletableFuture<Optional<String>> checkDecoding(
-            TableView view, JobSpec job, Checkpoint position, boolean isStateOutdated) {
+            TableView view, JobState job, Checkpoint position, boolean isStateOutdated) {
         return CompletableFuture.completedFuture(Optional.empty());
+    }
+
+    /** Stores the definition of {@code job} as {@link #checkDecoding} does, unless one is stored. {@code view} has the job's watermark. */
+    default CompletableFuture<Void> storeFirstDecoding(TableView view, JobState job) {
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Returns whether object storage is known to delay the table's catalog calls. Performs no I/O. */

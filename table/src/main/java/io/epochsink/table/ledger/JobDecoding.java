@@ -2,6 +2,7 @@ package io.epochsink.table.ledger;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * first round with these keys.
  *
  * @param sequence orders the objects of one job name
+ * @param specTerm the {@code JobState.spec_term} with which the object was stored; null counts as 0
  * @param recordCount the rows and dead letters that the job had saved before
  * @param changedKeys those whose values differ from the previous object of {@code jobUuid}; empty for the first
  */
@@ -23,12 +25,14 @@ public record JobDecoding(
         String table,
         String catalogId,
         long sequence,
+        Long specTerm,
         long recordCount,
         SortedMap<String, String> keys,
         List<String> changedKeys) {
     public JobDecoding {
         requireNonNull(jobUuid, "job_uuid is missing");
         requireNonNull(keys, "keys is missing");
+        specTerm = requireNonNullElse(specTerm, 0L);
         changedKeys = List.copyOf(changedKeys);
     }
 

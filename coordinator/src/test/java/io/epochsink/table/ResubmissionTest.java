@@ -345,6 +345,21 @@ class ResubmissionTest extends SimulatedTableTest {
         }
     }
 
+    @Test
+    void restoreOfTableAndStateToBeforeAResubmissionWithAnotherUnitStopsTheJob() {
+        TestJob job = startKafkaJob("parcels");
+        JobState restored = submitJob(job).toBuilder().clearVerifiedTerm().build();
+        String backup = backUpTable();
+        job.changeState(state -> state.getSpecBuilder().setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS));
+        JobState.Builder submission = createSubmission(job).toBuilder();
+        submission.getOwnerBuilder().setTerm(restored.getOwner().getTerm() + 2);
+        assertThat(runJob(job, submission.build()).getFailure()).isEmpty();
+
+        restoreTable(backup);
+
+        assertThat(runJob(job, restored).getFailure()).contains("other values of timestamp_unit");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void firstUpdateAfterAnUpgradeIsRecordedAsAChange(boolean isFailed) {
@@ -684,6 +699,7 @@ class ResubmissionTest extends SimulatedTableTest {
         return new TestNode(
                 fixture,
                 TestNode.createState(job).toBuilder()
+                        .setLastTerm(Math.max(2, initial.getOwner().getTerm()))
                         .clearJobs()
                         .putJobs(initial.getSpec().getName(), initial)
                         .build());

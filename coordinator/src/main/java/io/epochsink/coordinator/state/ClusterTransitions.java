@@ -275,14 +275,9 @@ public final class ClusterTransitions {
                 state,
                 JobState.newBuilder()
                         .setSpec(record.getSpec())
-                        .setSpecTerm(getNextSpecTerm(state))
                         .setUuid(record.getProposedUuid())
                         .setSubmittedTableUuid(record.getTableUuid())
                         .build());
-    }
-
-    private static long getNextSpecTerm(ClusterState state) {
-        return FormatVersions.hasVersion(state, 6) ? state.getLastTerm() + 1 : 0;
     }
 
     private static ClusterState alterJob(ClusterState state, AlterJob record) throws RejectedRecordException {
@@ -325,7 +320,7 @@ public final class ClusterTransitions {
         JobDefinitions.validateUpdate(job.getSpec(), change.getSpec());
         JobState.Builder next = job.toBuilder()
                 .setSpec(change.getSpec())
-                .setSpecTerm(getNextSpecTerm(state))
+                .setSpecTerm(FormatVersions.hasVersion(state, 6) ? state.getLastTerm() + 1 : 0)
                 .clearDefinedMinWriterCount();
         if (change.getChangesInput()) {
             next.setPreviousInputEpoch(Jobs.getLastPrepared(job).getEpoch());

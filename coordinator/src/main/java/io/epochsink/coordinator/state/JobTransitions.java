@@ -240,6 +240,7 @@ final class JobTransitions {
         JobState.Builder next = endRound(job)
                 .setAdopted(true)
                 .setUuid(adoption.getJobUuid())
+                .setSpecTerm(Math.max(job.getSpecTerm(), adoption.getSpecTerm()))
                 .setCommitted(adoption.getCheckpoint())
                 .setLostRowCount(Math.max(job.getLostRowCount(), adoption.getLostRowCount()))
                 .clearPrepared()

@@ -178,7 +178,8 @@ final class Adoption {
         }
         if (update != null && update.hasAdoptWatermark()) {
             update.getAdoptWatermarkBuilder()
-                    .setExpectedRoundNumber(job.getRound().getNumber());
+                    .setExpectedRoundNumber(job.getRound().getNumber())
+                    .setSpecTerm(context.getSpecTerm(job));
         }
         return Optional.ofNullable(update);
     }

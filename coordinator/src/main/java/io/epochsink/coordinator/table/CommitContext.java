@@ -36,6 +36,8 @@ final class CommitContext {
     /** False while a committer of release 0.4.0 may take over. */
     boolean hasStateVersion5;
 
+    boolean hasStateVersion6;
+
     /** Whether this node fails to read tables while another succeeds. What its loads lack then proves no loss. */
     boolean mayHaveOtherCatalog;
 
@@ -60,6 +62,13 @@ final class CommitContext {
     TableLayout getLayout(TableView view, JobState job) {
         TableLayout.Builder layout = view.getLayout(job.getSpec()).toBuilder();
         return layout.setStoresFieldIdentities(true).build();
+    }
+
+    /** Returns the {@code spec_term} that {@code job} has once it is adopted. */
+    long getSpecTerm(JobState job) {
+        return job.getAdopted() || !hasStateVersion6
+                ? job.getSpecTerm()
+                : job.getOwner().getTerm();
     }
 
     /** Omits the last updates if they exceed a record, as several adoptions can. The next plan holds them again. */

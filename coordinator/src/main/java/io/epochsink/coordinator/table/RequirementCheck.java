@@ -83,8 +83,10 @@ final class RequirementCheck {
                 boolean isStateOutdated = job.getAdopted()
                         && position.checkpoint().getEpoch()
                                 > Jobs.getLastPrepared(job).getEpoch();
+                JobState checked =
+                        job.toBuilder().setSpecTerm(context.getSpecTerm(job)).build();
                 calls.startCall(
-                        context.store.checkDecoding(view, job, position.checkpoint(), isStateOutdated), error -> {
+                        context.store.checkDecoding(view, checked, position.checkpoint(), isStateOutdated), error -> {
                             decodingError = error;
                             decodingSpec = spec;
                             baseline.markStored();

@@ -82,6 +82,7 @@ public final class TableCommitter {
         clusterUuid = state.getClusterUuid();
         clusterRecord.setState(state, jobStates);
         context.hasStateVersion5 = FormatVersions.hasVersion(state, 5);
+        context.hasStateVersion6 = FormatVersions.hasVersion(state, 6);
         context.mayHaveOtherCatalog = StoreProbes.mayHaveOtherCatalog(
                 state,
                 state.getTablesOrDefault(context.table, Ownership.getDefaultInstance())

@@ -367,7 +367,7 @@ class ResubmissionTest extends SimulatedTableTest {
         committer.commitEpoch(job);
         String backup = backUpTable();
         committer.commitEpoch(job);
-        JobState.Builder upgraded = TestNode.createState(job).getJobsOrThrow(job.getName()).toBuilder();
+        JobState.Builder upgraded = createUpgradedJob(job).toBuilder();
 
         try (TestNode node = startNode(
                 job, upgraded.setFailure(isFailed ? "A record is bad" : "").build())) {
@@ -388,7 +388,7 @@ class ResubmissionTest extends SimulatedTableTest {
 
         try (var denial =
                         fixture.simulator.addFault(Fault.error(Target.PUT, 403).forSubstring("/decodings/parcels/0-"));
-                TestNode node = new TestNode(fixture, TestNode.createState(job))) {
+                TestNode node = startNode(job, createUpgradedJob(job))) {
             node.saveEpochs(job, job.prepareEpoch());
             replaceUnit(node, job, TimestampUnit.TIMESTAMP_UNIT_SECONDS);
             TableFixture.waitUntil(
@@ -427,7 +427,7 @@ class ResubmissionTest extends SimulatedTableTest {
                 initial,
                 held -> held.insertRecordBefore(
                         record -> record.getCommitterRecord().getUpdatesList().stream()
-                                .anyMatch(change -> change.hasVerifyTerm() || change.hasAdoptWatermark()),
+                                .anyMatch(change -> isAdopted ? change.hasVerifyTerm() : change.hasAdoptWatermark()),
                         update))) {
             JobState checked = waitForDecision(node, job.getName());
             assertThat(checked.getFailure()).isEmpty();
@@ -679,6 +679,12 @@ class ResubmissionTest extends SimulatedTableTest {
                 .setUuid(UUID.randomUUID().toString())
                 .setOwner(
                         TestNode.createState(job).getJobsOrThrow(job.getName()).getOwner())
+                .build();
+    }
+
+    private static JobState createUpgradedJob(TestJob job) {
+        return TestNode.createState(job).getJobsOrThrow(job.getName()).toBuilder()
+                .clearSpecTerm()
                 .build();
     }
 

@@ -69,6 +69,7 @@ final class TestNode implements AutoCloseable {
                         job.getState().toBuilder()
                                 .setOwner(createOwner(JOB_NODE, 1))
                                 .setVerifiedTerm(1)
+                                .setSpecTerm(1)
                                 .setAdopted(true)
                                 .setCommitted(job.getCheckpoint())
                                 .build())

@@ -17,6 +17,6 @@ The audit then compares the table with the epoch before it. No coordinator or wr
 
 **Cost.** One upload for each round that ends while an entry is stored.
 
-**What remains.** An owner that fails first stores nothing, and a prepared epoch of a failed job can still be committed. Both are `NOT VERIFIED` until the job saves an epoch.
+**What remains.** An owner that fails first [stores nothing](bug-failed-owner-leaves-table-unverified.md), and a prepared epoch of a failed job can still be committed.
 
 **Tests.** `AbandonedEpochTest`, and two cases of `DeletedJobAuditTest`. The former expected failure stored its entry without a job coordinator, which is the history of a restore, so it was divided between those classes.

@@ -45,6 +45,7 @@ import io.epochsink.table.metadata.DamagedFileException;
 import io.epochsink.table.metadata.MetadataUploader;
 import io.epochsink.table.metadata.TableLocations;
 import io.epochsink.table.migration.JobRecordMigration;
+import io.epochsink.table.v1.LedgerEntry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -342,10 +343,22 @@ public final class IcebergWarehouse implements Warehouse, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<List<Long>> listCloseTimes(JobState job, RoundId round, long epoch) {
+        return calls.submitCall(() -> openLedger(job).readAttempts(epoch).stream()
+                .filter(entry -> entry.getClusterUuid().equals(round.getClusterUuid())
+                        && entry.getTerm() == round.getTerm()
+                        && entry.getRoundNumber() == round.getNumber())
+                .map(LedgerEntry::getClosedAtUnixMs)
+                .toList());
+    }
+
+    @Override
     public CompletableFuture<Void> recordAbandonedEpoch(JobState job, long epoch, List<Long> closeUnixMillis) {
-        return calls.submitAction(() -> new Ledger(
-                        storage.withProperties(job.getLayout()::getStoragePropertiesList), getLedgerDirectory(job))
-                .writeAbandonedEpoch(epoch, closeUnixMillis));
+        return calls.submitAction(() -> openLedger(job).writeAbandonedEpoch(epoch, closeUnixMillis));
+    }
+
+    private Ledger openLedger(JobState job) {
+        return new Ledger(storage.withProperties(job.getLayout()::getStoragePropertiesList), getLedgerDirectory(job));
     }
 
     /** Returns {@code request} with the UUID and the sequence number of its table. Fails with {@link InvalidJobException} if nothing can be committed to that. */

@@ -289,6 +289,11 @@ public final class JobCoordinator {
                         .setRound(messageRound));
     }
 
+    /** See {@link io.epochsink.coordinator.job.epoch.AbandonedEpochs#includePreviousOwner}. */
+    public void setNodeStartTime(long unixMillis) {
+        epochs.abandonedEpochs.includePreviousOwner(unixMillis);
+    }
+
     private void refuseMessage(WriterStream stream, String reason) {
         context.sendRefusal(
                 stream, JobContext.createRefusal("", RefusalCode.REFUSAL_CODE_INVALID_MESSAGE, reason, Duration.ZERO));

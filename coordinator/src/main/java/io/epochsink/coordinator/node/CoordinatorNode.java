@@ -57,6 +57,7 @@ public final class CoordinatorNode {
     private final String nodeId;
     private final String incarnation;
     private final NodeEnvironment environment;
+    private final long startUnixMillis;
     private final Alarm heartbeatAlarm;
     private final StoreAccessMonitor storeAccessMonitor;
     private final WriterAccessMonitor writerAccessMonitor;
@@ -81,6 +82,7 @@ public final class CoordinatorNode {
         this.nodeId = nodeId;
         this.incarnation = incarnation;
         this.environment = environment;
+        startUnixMillis = environment.loop().getUnixMillis();
         heartbeatAlarm = new Alarm(environment.loop(), this::tickStreams);
         reportMemory = new ReportMemory(environment.settings().job().reportMemoryBytes());
         catalogScheduler = new CatalogScheduler(environment.loop());
@@ -350,6 +352,7 @@ public final class CoordinatorNode {
                 environment.createJobEnvironment(loop, reportMemory, failureTimes),
                 index.getState().getClusterUuid(),
                 job);
+        coordinator.setNodeStartTime(startUnixMillis);
         coordinator.setEncodedEpochListener(
                 epoch -> Optional.ofNullable(committers.get(job.getSpec().getTable()))
                         .ifPresent(supervisor -> supervisor.runTask(committer -> committer.onEpochEncoded(epoch))));

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.RoundStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The round ends while the ledger entry of epoch 1 is stored. */
 class AbandonedEpochTest {
@@ -44,6 +47,23 @@ class AbandonedEpochTest {
         job.loop.advance(Duration.ofSeconds(20));
 
         assertThat(job.abandonedEpochs).hasSize(2);
+    }
+
+    /** A node that started after the close can have a state from before the preparation, through a restore. */
+    @ParameterizedTest
+    @CsvSource({"false, -1, 1", "false, 1, 0", "true, -1, 0"})
+    void nextOwnerRecordsAnUnpreparedAttemptThatClosedAfterItsNodeStarted(
+            boolean isPrepared, long startOffsetMillis, int expectedCount) {
+        JobState unprepared = job.getJob();
+        sendReports();
+        long closeTime = job.writtenEpochs.get(0).closedAtUnixMillis();
+
+        job.startNextOwner(
+                (isPrepared ? job.getJob() : unprepared).toBuilder().setPaused(true), closeTime + startOffsetMillis);
+        job.loop.advance(Duration.ofSeconds(1));
+
+        assertThat(job.abandonedEpochs)
+                .isEqualTo(Collections.nCopies(expectedCount, Map.entry(1L, List.of(closeTime))));
     }
 
     private void sendReports() {

@@ -24,6 +24,7 @@ import io.epochsink.protocol.v1.Ownership;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Refusal;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.SliceRange;
 import io.epochsink.protocol.v1.StagedFile;
@@ -174,17 +175,15 @@ public final class TestJob implements Warehouse {
                                     .setMaxSnapshotsPerRequest(1))
                             .build())
             .build();
-    final JobCoordinator coordinator = new JobCoordinator(
-            new JobEnvironment(
-                    loop,
-                    this::appendRecord,
-                    this,
-                    JobSettings.DEFAULTS,
-                    new JobObserver() {},
-                    reportMemory,
-                    new FailureTimes()),
-            "",
-            getJob());
+    private final JobEnvironment environment = new JobEnvironment(
+            loop,
+            this::appendRecord,
+            this,
+            JobSettings.DEFAULTS,
+            new JobObserver() {},
+            reportMemory,
+            new FailureTimes());
+    final JobCoordinator coordinator = new JobCoordinator(environment, "", getJob());
 
     public TestJob() {
         this("");
@@ -322,5 +321,22 @@ public final class TestJob implements Warehouse {
         state = transition.state();
         loop.execute(() -> coordinator.onJobState(getJob(), false));
         return CompletableFuture.completedFuture(transition.result());
+    }
+
+    /** Starts the coordinator of the next term for {@code job}, on a node that started at {@code nodeStartUnixMillis}. */
+    JobCoordinator startNextOwner(JobState.Builder job, long nodeStartUnixMillis) {
+        job.setRoundStatus(RoundStatus.ROUND_STATUS_ENDED).getOwnerBuilder().setTerm(2);
+        JobCoordinator next = new JobCoordinator(environment, "", job.build());
+        next.setNodeStartTime(nodeStartUnixMillis);
+        return next;
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> listCloseTimes(JobState job, RoundId round, long epoch) {
+        return CompletableFuture.completedFuture(writtenEpochs.stream()
+                .filter(written -> written.job().getRound().equals(round)
+                        && written.checkpoint().getEpoch() == epoch)
+                .map(CompletedEpoch::closedAtUnixMillis)
+                .toList());
     }
 }

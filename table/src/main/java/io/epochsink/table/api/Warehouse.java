@@ -4,6 +4,7 @@ import io.epochsink.protocol.v1.JobSpec;
 import io.epochsink.protocol.v1.JobState;
 import io.epochsink.protocol.v1.PreparedEpoch;
 import io.epochsink.protocol.v1.Report;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.TableRequest;
 import io.epochsink.protocol.v1.VoterConfiguration;
@@ -78,6 +79,11 @@ public interface Warehouse {
     /** Stores the record of what the adopted {@code job} had saved at its deletion. */
     default CompletableFuture<Void> recordDeletion(JobState job) {
         return CompletableFuture.completedFuture(null);
+    }
+
+    /** Returns the close times, in Unix milliseconds, of the stored attempts of {@code round} at {@code epoch}. */
+    default CompletableFuture<List<Long>> listCloseTimes(JobState job, RoundId round, long epoch) {
+        return CompletableFuture.completedFuture(List.of());
     }
 
     /** Stores that the attempts at {@code epoch} with the close times {@code closeUnixMillis} were not prepared, and never will be. */

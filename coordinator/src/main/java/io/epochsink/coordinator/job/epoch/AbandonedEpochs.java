@@ -25,6 +25,12 @@ public final class AbandonedEpochs {
     /** The close time, in Unix milliseconds, of each round's attempt at {@link #epoch} whose write has started. */
     private final Map<RoundId, Long> closeTimesByRound = new LinkedHashMap<>();
 
+    /** The previous owner's last round, and the epoch that it may have stored. */
+    private final RoundId previousRound;
+
+    private final long previousEpoch;
+    private boolean needsPreviousAttempts;
+    private long nodeStartUnixMillis;
     private long epoch;
     private List<Long> storedCloseTimes = List.of();
     private boolean isInFlight;
@@ -33,6 +39,21 @@ public final class AbandonedEpochs {
     AbandonedEpochs(JobContext context) {
         this.context = context;
         retryNanos = context.loop.getNanoTime();
+        previousRound = context.getJob().getRound();
+        previousEpoch = Jobs.getLastPrepared(context.getJob()).getEpoch() + 1;
+    }
+
+    /**
+     * Also records the previous owner's attempts that closed after {@code startUnixMillis}, the start of this node. An earlier
+     * one can have been saved after the backup from which the replicated state was restored.
+     */
+    public void includePreviousOwner(long startUnixMillis) {
+        nodeStartUnixMillis = startUnixMillis;
+        needsPreviousAttempts = previousRound.getNumber() > 0
+                && previousRound.getTerm() < context.getJob().getOwner().getTerm();
+        if (needsPreviousAttempts) {
+            startDueUpload();
+        }
     }
 
     void recordAttempt(RoundId round, long attemptedEpoch, long closedAtUnixMillis) {
@@ -48,6 +69,11 @@ public final class AbandonedEpochs {
     /** The replicated log prepares an epoch only while its round is assigned, so the end of a round in the state is the proof. */
     public void startDueUpload() {
         JobState job = context.getJob();
+        needsPreviousAttempts &= Jobs.getLastPrepared(job).getEpoch() + 1 == previousEpoch;
+        if (needsPreviousAttempts && !Jobs.isRunnable(job)) {
+            startDueListing(job);
+            return;
+        }
         if (Jobs.getLastPrepared(job).getEpoch() >= epoch) {
             closeTimesByRound.clear();
             return;
@@ -67,15 +93,40 @@ public final class AbandonedEpochs {
                 context.environment.warehouse().recordAbandonedEpoch(job, epoch, closeTimes),
                 unused -> {
                     storedCloseTimes = closeTimes;
-                    finishUpload(Duration.ZERO);
+                    finishCall(Duration.ZERO);
                 },
                 error -> {
                     LOG.debug("Job {}: cannot record an abandoned epoch: {}", context.name, error.toString());
-                    finishUpload(RETRY_DELAY);
+                    finishCall(RETRY_DELAY);
                 });
     }
 
-    private void finishUpload(Duration delay) {
+    /** A job that runs needs none, because its next epoch supersedes those attempts. */
+    private void startDueListing(JobState job) {
+        if (isInFlight || !context.alarm.checkOrArmDeadline(retryNanos)) {
+            return;
+        }
+        isInFlight = true;
+        context.loop.whenComplete(
+                context.environment.warehouse().listCloseTimes(job, previousRound, previousEpoch),
+                closeTimes -> {
+                    closeTimes.stream()
+                            .filter(closeTime -> closeTime > nodeStartUnixMillis && epoch <= previousEpoch)
+                            .forEach(closeTime -> recordAttempt(previousRound, previousEpoch, closeTime));
+                    needsPreviousAttempts = false;
+                    finishCall(Duration.ZERO);
+                },
+                error -> {
+                    LOG.debug(
+                            "Job {}: cannot list the attempts at epoch {}: {}",
+                            context.name,
+                            previousEpoch,
+                            error.toString());
+                    finishCall(RETRY_DELAY);
+                });
+    }
+
+    private void finishCall(Duration delay) {
         isInFlight = false;
         retryNanos = context.loop.getNanoTime() + delay.toNanos();
         context.alarm.wakeNow();

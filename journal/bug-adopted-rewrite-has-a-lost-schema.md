@@ -11,7 +11,7 @@ Its outputs have the schema of the lost version: they lack a column that was dro
 
 **Cost.** After a failover, a task that preceded a change of the schema is run again.
 
-**Limit**, by reading. A running committer notices a restore by the table's last sequence number. If no snapshot was committed between the backup and the restore, it keeps its own tasks.
+A running committer had [the same bug](bug-rewrite-survives-a-restore.md) with its own tasks.
 
 ## Two other leads, which reading refuted
 

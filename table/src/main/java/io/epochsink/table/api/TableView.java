@@ -26,6 +26,11 @@ public interface TableView {
         return -1;
     }
 
+    /** Returns whether the schema cannot have evolved from that of {@code earlier}, as after a restore of the catalog. */
+    default boolean revertsSchemaOf(TableView earlier) {
+        return false;
+    }
+
     /** Returns the job's watermark, or empty if the table does not exist or has none for this job name. */
     Optional<Watermark> findWatermark(String job);
 

@@ -136,6 +136,11 @@ public final class LoadedTable implements TableView {
         return metadata.currentSchemaId();
     }
 
+    @Override
+    public boolean revertsSchemaOf(TableView earlier) {
+        return earlier instanceof LoadedTable other && !SchemaEvolution.isReachable(other.metadata, metadata);
+    }
+
     /** Throws {@link InvalidJobException} if the property is unreadable, because to ignore it would restart the job. */
     @Override
     public Optional<Watermark> findWatermark(String job) {

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -88,6 +89,34 @@ public final class SchemaEvolution {
                         .map(name -> name.toLowerCase(Locale.ROOT))
                         .collect(Collectors.toSet()))
                 : Optional.empty();
+    }
+
+    /** Returns false if {@code later} has a lower last field id than {@code earlier}, or has regained, narrowed or reassigned one of its field ids. */
+    public static boolean isReachable(TableMetadata earlier, TableMetadata later) {
+        if (later.lastColumnId() < earlier.lastColumnId()) {
+            return false;
+        }
+        if (later.schema().sameSchema(earlier.schema())) {
+            return true;
+        }
+        Map<Integer, Integer> earlierParentIds =
+                TypeUtil.indexParents(earlier.schema().asStruct());
+        Map<Integer, Integer> laterParentIds =
+                TypeUtil.indexParents(later.schema().asStruct());
+        return later.schema().idToName().keySet().stream()
+                .filter(id -> id <= earlier.lastColumnId())
+                .allMatch(id -> earlier.schema().findField(id) != null
+                        && Objects.equals(earlierParentIds.get(id), laterParentIds.get(id))
+                        && isFieldReachable(
+                                earlier.schema().findField(id), later.schema().findField(id)));
+    }
+
+    private static boolean isFieldReachable(Types.NestedField earlier, Types.NestedField later) {
+        return (earlier.isRequired() || later.isOptional())
+                && (later.type().isPrimitiveType()
+                        ? TypeUtil.isPromotionAllowed(
+                                earlier.type(), later.type().asPrimitiveType())
+                        : earlier.type().typeId() == later.type().typeId());
     }
 
     /** Returns the names of two columns of one struct that Parquet files, or engines that ignore letter case, cannot tell apart. */

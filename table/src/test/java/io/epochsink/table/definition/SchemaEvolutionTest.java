@@ -2,9 +2,12 @@ package io.epochsink.table.definition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +52,41 @@ class SchemaEvolutionTest {
     @MethodSource("listOtherChanges")
     void findsNoNamesAfterAnyOtherChange(Schema later) {
         assertThat(SchemaEvolution.findAddedNames(SCHEMA, later)).isEmpty();
+    }
+
+    static Stream<Schema> listIrreversibleChanges() {
+        return Stream.of(
+                new Schema(ID),
+                new Schema(ID, createAddress(CITY, ZIP)),
+                new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()), createAddress(CITY)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listIrreversibleChanges")
+    void schemaBeforeADropAnAdditionOrAPromotionIsNotReachable(Schema changed) {
+        TableMetadata earlier = createMetadata(SCHEMA);
+        TableMetadata later = earlier.updateSchema(changed);
+
+        assertThat(SchemaEvolution.isReachable(earlier, later)).isTrue();
+        assertThat(SchemaEvolution.isReachable(later, earlier)).isFalse();
+    }
+
+    @Test
+    void schemaThatReassignsAFieldIdIsNotReachable() {
+        TableMetadata backup = createMetadata(SCHEMA);
+        TableMetadata lost = backup.updateSchema(new Schema(ID, createAddress(CITY), ZIP));
+        Schema otherParent = new Schema(ID, createAddress(CITY, ZIP));
+        Schema otherType =
+                new Schema(ID, createAddress(CITY), Types.NestedField.optional(4, "fee", Types.LongType.get()));
+
+        assertThat(SchemaEvolution.isReachable(lost, backup.updateSchema(otherParent)))
+                .isFalse();
+        assertThat(SchemaEvolution.isReachable(lost, backup.updateSchema(otherType)))
+                .isFalse();
+    }
+
+    private static TableMetadata createMetadata(Schema schema) {
+        return TableMetadata.newTableMetadata(schema, PartitionSpec.unpartitioned(), "s3://bucket/table", Map.of());
     }
 
     private static Types.NestedField createAddress(Types.NestedField... fields) {

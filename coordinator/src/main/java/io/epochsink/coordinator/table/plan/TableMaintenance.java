@@ -223,7 +223,9 @@ public final class TableMaintenance {
         TableVersion version = view.getVersion();
         TableVersion previous = latestView == null ? version : latestView.getVersion();
         if (!version.uuid().equals(previous.uuid())
-                || version.lastSequenceNumber().isBefore(previous.lastSequenceNumber())) {
+                || version.lastSequenceNumber().isBefore(previous.lastSequenceNumber())
+                // The outputs of a rewrite have the schema of its plan, and a schema change adds no snapshot.
+                || (latestView != null && !view.equals(latestView) && view.revertsSchemaOf(latestView))) {
             planners = Planners.create(context, jobs);
         }
         if (latestView == null || !version.lastSequenceNumber().equals(previous.lastSequenceNumber())) {

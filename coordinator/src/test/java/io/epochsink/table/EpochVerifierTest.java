@@ -115,6 +115,27 @@ class EpochVerifierTest extends SequencedTableTest {
     }
 
     @Test
+    void committedEpochIsSavedIfItsFileReturnsBeforeTheJobStops() {
+        ClusterState state = commitUnrecordedEpoch();
+        String location = job.getLastStagedLocations().get(0);
+        byte[] content = fixture.storage.getObject(location);
+        fixture.storage.deleteObjects(List.of(location));
+        long startCount = countTableLoads();
+        node = new TestNode(fixture, state);
+        // The committer polls after a failed check, and stops the job after 40 loads.
+        TableFixture.waitUntil("the committer polls the table", () -> countTableLoads() >= startCount + 15);
+
+        fixture.storage.putObject(location, content);
+
+        TableFixture.waitUntil("the epoch is saved", () -> {
+            JobState current = node.getState().getJobsOrThrow(job.getName());
+            assertThat(current.getFailure()).isEmpty();
+            return current.getCommitted().getEpoch() == 1;
+        });
+        assertTableHolds(job);
+    }
+
+    @Test
     void youngEpochIsCheckedAfterItsCommit() {
         saveEpochs(1);
         PreparedEpoch epoch = job.prepareEpoch();
@@ -316,6 +337,10 @@ class EpochVerifierTest extends SequencedTableTest {
                 .build();
         node = new TestNode(
                 fixture, state.toBuilder().putJobs(job.getName(), initial).build());
+    }
+
+    private long countTableLoads() {
+        return fixture.simulator.getCounters().get("table_load_requests");
     }
 
     private void assertJobStopsWithoutSaving(String missingLocation) {

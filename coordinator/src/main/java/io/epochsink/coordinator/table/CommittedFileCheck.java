@@ -24,6 +24,7 @@ final class CommittedFileCheck {
     private final Set<PreparedEpoch> passedEpochs = new HashSet<>();
 
     private Optional<String> failure = Optional.empty();
+    private boolean isFailureFinal;
     private boolean isPending;
     private UnconfirmedRollback loss;
     private long checkedSnapshotId;
@@ -52,17 +53,22 @@ final class CommittedFileCheck {
         if (isPending && failure.isPresent()) {
             // A stale view can reference a file that maintenance has replaced and deleted since.
             loss.recordView(new Comparison.TableBehind(failure.get()));
-            if (loss.isConfirmed()) {
+            if (loss.isConfirmed() && isFailureFinal) {
                 throw new InvalidJobException(failure.get());
             }
         }
-        if (isPending && calls.isFree() && (failure.isEmpty() || view.getHeadSnapshotId() != checkedSnapshotId)) {
+        // The file can return without a commit, so only a check that starts after the confirmation stops the job.
+        boolean isFinalCheck = failure.isPresent() && loss.isConfirmed();
+        if (isPending
+                && calls.isFree()
+                && (failure.isEmpty() || isFinalCheck || view.getHeadSnapshotId() != checkedSnapshotId)) {
             checkedSnapshotId = view.getHeadSnapshotId();
             calls.startCall(findFailure(job, view, unchecked), result -> {
                 if (failure.isEmpty()) {
                     loss = new UnconfirmedRollback(context);
                 }
                 failure = result;
+                isFailureFinal = isFinalCheck;
                 if (result.isEmpty()) {
                     passedEpochs.addAll(unchecked);
                 }

@@ -6,12 +6,13 @@ Found by a model tester of release 0.3.0, with a JDBC catalog.
 
 **Cause.** A new table got `write.metadata.delete-after-commit.enabled=true`, so the catalog deleted each metadata file 100 commits later, whatever the grace period.
 
-**Fix.** A new table gets that property only if its job turns orphan removal off. Otherwise the sweep deletes metadata files after the grace period, as it
+**Fix.** A new table no longer gets that property. The sweep deletes metadata files after the grace period, as it
 already did for other clients' tables. The runbook has the procedure.
 
 | Option | Result |
 |---|---|
 | Set the property to `false` | Not chosen: that also stops the sweep from deleting them. |
+| Keep it for a job that turns orphan removal off | Chosen at first, and [removed](bug-backup-without-orphan-removal.md). |
 | Raise `write.metadata.previous-versions-max` | Not chosen: every version would list a day of files. |
 | Remove the property from existing tables | Not chosen: our value cannot be told from the user's. It is an upgrade step. |
 

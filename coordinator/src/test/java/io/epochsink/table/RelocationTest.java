@@ -21,7 +21,7 @@ class RelocationTest extends MaintainedTableTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void registeredCopyDeletesNothingUntilARenameIsConfirmed(boolean isFromAnEarlierRelease) {
-        TestJob job = startJob();
+        TestJob job = startJob(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
         committer.commitEpochs(job, 3);
         Table original = fixture.loadTable();
         if (isFromAnEarlierRelease) {

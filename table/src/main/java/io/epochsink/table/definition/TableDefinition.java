@@ -55,13 +55,6 @@ public record TableDefinition(
         Schema schema = parseSchema(job.getColumnsList());
         Map<String, String> properties = new TreeMap<>(DEFAULT_PROPERTIES);
         properties.putAll(job.getTablePropertiesMap());
-        // A backup of the catalog needs its metadata file. Orphan removal keeps that for the grace period, and the
-        // catalog for 100 commits.
-        if (MaintenanceSettings.Task.ORPHAN_REMOVAL
-                .findDisablingFlag(properties)
-                .isPresent()) {
-            properties.putIfAbsent(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "true");
-        }
         for (String key : job.getTablePropertiesMap().keySet()) {
             if (key.startsWith(JobWatermark.PROPERTY_PREFIX) || key.equals(Lineage.PROPERTY)) {
                 throw new InvalidJobException("The table property " + key + " is reserved");

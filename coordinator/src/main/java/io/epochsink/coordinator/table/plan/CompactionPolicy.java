@@ -70,10 +70,11 @@ record CompactionPolicy(
         return Comparators.max(interval, MIN_SCALED_INTERVAL).multipliedBy(factor);
     }
 
-    /** Returns disjoint batches of {@code manifests}, which have one partition spec and are oldest first. They have one level, but new ones count as merged. */
-    List<Batch> planLevel(int level, List<TrackedManifest> manifests) {
+    /** Returns disjoint batches of the manifests of {@code run}, which have one partition spec. They have one level, but new ones count as merged. */
+    List<Batch> planLevel(int level, ManifestOrder.Run run) {
+        List<TrackedManifest> manifests = run.manifests();
         return switch (CompactionStage.ofLevel(level)) {
-            case NEW, MERGED -> planNewData(manifests);
+            case NEW, MERGED -> planNewData(manifests, run.isClosed());
             case OPEN -> createBatches(CompactionStage.FINAL.getLevel(), selectOpen(manifests));
             // The smallest first, so that few manifests are pending at a time.
             case PENDING ->
@@ -83,13 +84,22 @@ record CompactionPolicy(
     }
 
     /** New manifests need no merge if they soon fill a final file. Merged ones are older, and go first. */
-    private List<Batch> planNewData(List<TrackedManifest> manifests) {
+    private List<Batch> planNewData(List<TrackedManifest> manifests, boolean isClosed) {
         List<TrackedManifest> merged = selectStage(manifests, CompactionStage.MERGED);
-        List<Batch> batches = new ArrayList<>(createBatches(CompactionStage.FINAL.getLevel(), splitMerged(merged)));
+        boolean isIdle = idleTime.compareTo(scaleInterval(interval, IDLE_INTERVALS)) >= 0;
+        List<TrackedManifest> unmerged = manifests.subList(merged.size(), manifests.size());
+        // A single new file has nothing to be merged with.
+        boolean needsMerge =
+                unmerged.stream().mapToLong(TrackedManifest::getFileCount).sum() > 1;
+        if ((isIdle || isClosed) && !needsMerge) {
+            return createBatches(CompactionStage.FINAL.getLevel(), splitMerged(manifests, /* isComplete= */ true));
+        }
+        List<Batch> batches =
+                new ArrayList<>(createBatches(CompactionStage.FINAL.getLevel(), splitMerged(merged, isIdle)));
         int plannedCount =
                 batches.stream().mapToInt(batch -> batch.inputs().size()).sum();
         List<TrackedManifest> rest = new ArrayList<>(merged.subList(plannedCount, merged.size()));
-        rest.addAll(selectStage(manifests, CompactionStage.NEW));
+        rest.addAll(unmerged);
         BatchLimits limits = createFinalLimits(MAX_DIRECT_MANIFEST_COUNT);
         int start = 0;
         for (int fittingCount;
@@ -145,11 +155,11 @@ record CompactionPolicy(
                 });
     }
 
-    private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests) {
+    private List<List<TrackedManifest>> splitMerged(List<TrackedManifest> manifests, boolean isComplete) {
         return createFinalLimits(200)
                 .splitManifests(
                         manifests,
-                        rest -> idleTime.compareTo(scaleInterval(interval, IDLE_INTERVALS)) >= 0
+                        rest -> isComplete
                                 || rest.get(0)
                                                 .getAge(nowNanos)
                                                 .compareTo(scaleInterval(interval, MAX_MERGED_AGE_INTERVALS))

@@ -3,11 +3,13 @@ package io.epochsink.coordinator.table.plan;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.epochsink.coordinator.table.plan.CompactionPolicy.Batch;
+import io.epochsink.coordinator.table.plan.ManifestOrder.Run;
 import io.epochsink.coordinator.table.plan.TrackedManifest.ManifestAnalysis;
 import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CompactionStage;
 import io.epochsink.table.api.MaintenanceSettings.Rewrites;
 import io.epochsink.table.api.MaintenanceStore.LiveManifest;
+import io.epochsink.table.api.ManifestCounts;
 import io.epochsink.table.api.Rewrite;
 import io.epochsink.table.api.SnapshotInfo;
 import io.epochsink.table.api.TableVersion;
@@ -65,6 +67,11 @@ final class RewritePlanner {
     /** Takes the manifests of the head of {@code main}, newest first. */
     void setManifests(List<LiveManifest> head, long nowNanos) {
         boolean isFirstHead = manifests.isEmpty();
+        // The output of a merge has no new rows. It counts as data only while further merges will add to it.
+        boolean hasNewManifests = head.stream()
+                .anyMatch(live -> live.level() == CompactionStage.NEW.getLevel()
+                        && !live.info().getHoldsDeleteFiles()
+                        && ManifestCounts.countLiveFiles(live.info()) > 0);
         Map<String, TrackedManifest> updated = new LinkedHashMap<>();
         for (LiveManifest live : Lists.reverse(head)) {
             String location = live.info().getLocation();
@@ -76,7 +83,9 @@ final class RewritePlanner {
                         outputAnalyses.getOrDefault(location, ManifestAnalysis.NONE),
                         nowNanos);
                 if (isFirstHead || manifest.hasNewData()) {
-                    lastDataNanos = nowNanos;
+                    if (isFirstHead || hasNewManifests) {
+                        lastDataNanos = nowNanos;
+                    }
                     lastDataSequenceNumber =
                             Math.max(lastDataSequenceNumber, live.info().getSequenceNumber());
                 }
@@ -114,7 +123,7 @@ final class RewritePlanner {
                 .filter(isAvailable.and(manifest -> !verified.contains(manifest.info.getLocation())))
                 .toList();
         boolean hasManifestBacklog = countNewManifests(available) > CompactionPolicy.MAX_WAITING_NEW_MANIFESTS;
-        List<Batch> batches = planBatches(available, policy, needsPurge);
+        List<Batch> batches = planBatches(available, new ManifestOrder(deletes.data()), policy, needsPurge);
         Set<TrackedManifest> due =
                 batches.stream().flatMap(batch -> batch.inputs().stream()).collect(Collectors.toSet());
         available.forEach(manifest -> manifest.setDue(due.contains(manifest), nowNanos));
@@ -224,7 +233,10 @@ final class RewritePlanner {
     }
 
     private static List<Batch> planBatches(
-            List<TrackedManifest> available, CompactionPolicy policy, Predicate<TrackedManifest> needsPurge) {
+            List<TrackedManifest> available,
+            ManifestOrder order,
+            CompactionPolicy policy,
+            Predicate<TrackedManifest> needsPurge) {
         Map<Tier, List<TrackedManifest>> tiers = available.stream()
                 .filter(manifest -> !manifest.isIsolated())
                 .collect(Collectors.groupingBy(
@@ -233,7 +245,12 @@ final class RewritePlanner {
                         () -> new TreeMap<>(Tier.PRIORITY),
                         Collectors.toList()));
         List<Batch> batches = new ArrayList<>();
-        tiers.forEach((tier, members) -> batches.addAll(policy.planLevel(tier.level(), members)));
+        tiers.forEach((tier, members) -> {
+            List<Run> runs = tier.level() < CompactionStage.PENDING.getLevel()
+                    ? order.splitRuns(tier.specId(), Set.copyOf(members))
+                    : List.of(new Run(members, false));
+            runs.forEach(run -> batches.addAll(policy.planLevel(tier.level(), run)));
+        });
 
         Set<TrackedManifest> remaining = new LinkedHashSet<>(available);
         batches.forEach(batch -> batch.inputs().forEach(remaining::remove));

@@ -17,11 +17,14 @@ import io.epochsink.table.v1.RewriteResult;
 import io.epochsink.table.v1.RewriteTask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class RewritePlannerTest {
     /** Without a snapshot summary, a row counts as one byte. */
@@ -35,6 +38,8 @@ class RewritePlannerTest {
 
     /** Oldest first. */
     private final List<LiveManifest> head = new ArrayList<>();
+
+    private final Set<String> claimed = new HashSet<>();
 
     private long sequenceNumber;
     private long nowNanos;
@@ -78,9 +83,93 @@ class RewritePlannerTest {
         assertThat(getStatus().getBacklogFileCount()).isOne();
         assertThat(getStatus().getBacklogAgeMs()).isEqualTo(5_000);
 
-        addManifest(CompactionStage.MERGED.getLevel(), 100);
+        addManifest(CompactionStage.NEW.getLevel(), 100);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+        mergeLastManifest();
         assertThat(planAfter(Duration.ZERO)).isEmpty();
         assertThat(getStatus().getBacklogFileCount()).isZero();
+    }
+
+    @Test
+    void mergeOfTheLastEpochDoesNotPostponeItsFinalEncoding() {
+        addManifest(CompactionStage.NEW.getLevel(), 1);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+        ManifestInfo merged = mergeLastManifest();
+        assertThat(planAfter(Duration.ofSeconds(10))).isEmpty();
+
+        assertThat(planAfter(Duration.ofSeconds(20)))
+                .map(RewriteTask::getInputsList)
+                .containsExactly(List.of(merged));
+    }
+
+    @Test
+    void singleNewFileOfAnIdleTableGoesDirectlyToTheFinalEncoding() {
+        ManifestInfo merged = addManifest(CompactionStage.MERGED.getLevel(), 1);
+        ManifestInfo last = addManifest(CompactionStage.NEW.getLevel(), 1);
+        assertThat(planAfter(Duration.ZERO)).isEmpty();
+
+        assertThat(planAfter(Duration.ofSeconds(30))).singleElement().satisfies(task -> {
+            assertThat(task.getInputsList()).containsExactly(merged, last);
+            assertThat(task.getLevel()).isEqualTo(CompactionStage.FINAL.getLevel());
+        });
+    }
+
+    @Test
+    void mergedFilesOfAnIdleTableWaitForTheRemainingMerges() {
+        claimed.add(addManifest(CompactionStage.NEW.getLevel(), 1).getLocation());
+        addManifest(CompactionStage.NEW.getLevel(), 1);
+        planAfter(Duration.ZERO);
+
+        mergeLastManifest();
+
+        assertThat(planAfter(Duration.ofMinutes(1))).isEmpty();
+    }
+
+    @Test
+    void finalEncodingDoesNotSpanAnEpochThatAnotherTaskHasClaimed() {
+        addManifest(CompactionStage.MERGED.getLevel(), 100);
+        claimed.add(addManifest(CompactionStage.NEW.getLevel(), 10).getLocation());
+        ManifestInfo later = addManifest(CompactionStage.NEW.getLevel(), 800);
+        addManifest(CompactionStage.NEW.getLevel(), 800);
+
+        assertThat(planAfter(Duration.ZERO)).map(RewriteTask::getInputsList).containsExactly(List.of(later));
+    }
+
+    @Test
+    void mergedFilesThatPrecedeASmallFinalFileAreEncodedAloneAndAtOnce() {
+        addManifest(CompactionStage.OPEN.getLevel(), ManifestInfo.newBuilder().setMinSequenceNumber(1));
+        addManifest(CompactionStage.NEW.getLevel(), 800);
+        ManifestInfo merged = addManifest(
+                CompactionStage.MERGED.getLevel(),
+                ManifestInfo.newBuilder().setExistingRowCount(100).setMinSequenceNumber(0));
+
+        assertThat(planAfter(Duration.ZERO)).map(RewriteTask::getInputsList).containsExactly(List.of(merged));
+    }
+
+    @Test
+    void mergeDoesNotSpanMergedFiles() {
+        List<ManifestInfo> earlier =
+                List.of(addManifest(CompactionStage.NEW.getLevel(), 1), addManifest(CompactionStage.NEW.getLevel(), 1));
+        addManifest(CompactionStage.MERGED.getLevel(), 1);
+        List<ManifestInfo> later =
+                List.of(addManifest(CompactionStage.NEW.getLevel(), 1), addManifest(CompactionStage.NEW.getLevel(), 1));
+        planAfter(Duration.ZERO);
+
+        assertThat(planAfter(Duration.ofSeconds(10)))
+                .map(RewriteTask::getInputsList)
+                .containsExactly(earlier, later);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MERGED", "OPEN"})
+    void consolidationDoesNotSpanAnEpochThatAnotherTaskHasClaimed(CompactionStage claimedStage) {
+        addManifest(CompactionStage.OPEN.getLevel(), 1);
+        claimed.add(addManifest(claimedStage.getLevel(), 1).getLocation());
+        List<ManifestInfo> later = Stream.generate(() -> addManifest(CompactionStage.OPEN.getLevel(), 1))
+                .limit(10)
+                .toList();
+
+        assertThat(planAfter(Duration.ZERO)).map(RewriteTask::getInputsList).containsExactly(later);
     }
 
     @Test
@@ -94,8 +183,10 @@ class RewritePlannerTest {
     @Test
     void backlogOfNewManifestsIsCombinedWithoutMergingItsFiles() {
         for (int index = 0; index < 1_000; index++) {
-            addManifest(CompactionStage.NEW.getLevel(), 1);
             addManifest(CompactionStage.MERGED.getLevel(), 100);
+        }
+        for (int index = 0; index < 1_000; index++) {
+            addManifest(CompactionStage.NEW.getLevel(), 1);
         }
         assertThat(planAfter(Duration.ZERO)).isNotEmpty().noneMatch(RewriteTask::getKeepsFiles);
 
@@ -209,7 +300,7 @@ class RewritePlannerTest {
                 .map(LiveManifest::info)
                 .filter(ManifestInfo::getHoldsDeleteFiles)
                 .toList();
-        return planner.planTasks(TABLE, Set.of(), settings, nowNanos).stream()
+        return planner.planTasks(TABLE, claimed, settings, nowNanos).stream()
                 .map(task -> task.addAllDeleteManifests(deletes).build())
                 .toList();
     }
@@ -219,6 +310,11 @@ class RewritePlannerTest {
         ManifestInfo output = addManifest(outputLevel, 1);
         planner.recordResult(createRewrite(task, RewriteResult.newBuilder().addLiveFiles(output)));
         return output;
+    }
+
+    private ManifestInfo mergeLastManifest() {
+        ManifestInfo input = head.remove(head.size() - 1).info();
+        return addManifest(CompactionStage.MERGED.getLevel(), input.getExistingRowCount());
     }
 
     private static Rewrite createRewrite(RewriteTask task, RewriteResult.Builder result) {

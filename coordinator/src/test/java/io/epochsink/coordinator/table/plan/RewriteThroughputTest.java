@@ -223,7 +223,12 @@ class RewriteThroughputTest {
                 .sum();
         boolean isMerge = CompactionStage.isMerge(task);
         mergeTaskCount += isMerge ? 1 : 0;
-        ManifestInfo.Builder output = createManifest().setSnapshotId(isMerge ? 0 : 1);
+        ManifestInfo.Builder output = createManifest()
+                .setSnapshotId(isMerge ? 0 : 1)
+                .setMinSequenceNumber(task.getInputsList().stream()
+                        .mapToLong(ManifestInfo::getMinSequenceNumber)
+                        .min()
+                        .orElseThrow());
         if (task.getInputs(0).getSnapshotId() == 1 || (isMerge && (hasLargeFiles || task.getKeepsFiles()))) {
             output.setExistingRowCount(rowCount).setExistingFileCount((int) task.getInputsList().stream()
                     .mapToLong(ManifestCounts::countLiveFiles)
@@ -249,6 +254,7 @@ class RewriteThroughputTest {
         return ManifestInfo.newBuilder()
                 .setLocation("manifest-" + manifestCount++)
                 .setSizeBytes(10_000)
-                .setSequenceNumber(sequenceNumber);
+                .setSequenceNumber(sequenceNumber)
+                .setMinSequenceNumber(sequenceNumber);
     }
 }

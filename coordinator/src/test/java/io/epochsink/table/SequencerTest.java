@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Iterables;
 import io.epochsink.protocol.v1.CatalogCapability;
 import io.epochsink.protocol.v1.PreparedEpoch;
+import io.epochsink.protocol.v1.TableStatus;
 import io.epochsink.table.api.CallOutcome;
 import io.epochsink.table.api.CommitRequest;
 import io.epochsink.table.metadata.Summaries;
@@ -252,9 +253,11 @@ class SequencerTest extends SequencedTableTest {
         assertThat(node.getTableStatus().getBacklogAgeMs()).isPositive();
 
         outage.close();
-        TableFixture.waitUntil(
-                "the files are compacted", () -> node.getTableStatus().getLiveFileCount() == 2);
-        assertThat(node.getTableStatus().getBacklogFileCount()).isZero();
+        // The table is idle, so the merged files are a backlog until their final encoding.
+        TableFixture.waitUntil("the files have their final encoding", () -> {
+            TableStatus status = node.getTableStatus();
+            return status.getLiveFileCount() == 2 && status.getBacklogFileCount() == 0;
+        });
         assertThat(node.getTaskStatus("compaction").getState()).isEqualTo("on");
     }
 

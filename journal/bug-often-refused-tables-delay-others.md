@@ -29,3 +29,6 @@ In one run of the tester's case on real processes, the healthy tables had a medi
 **Cost.** With 300 tables at 20 calls a second, the model has 3,133 refusals in two minutes instead of 2,533. A healthy table can still wait 7 s when the refusals begin, or for as long as their ratio stays below 40%.
 
 **Test.** `CatalogSchedulerTest.tablesThatAreOftenRefusedDelayOthersOnlyAtFirst`.
+
+**After an outage.** A second tester (a model) found that a catalog outage of 5 s marked every table as refused for two minutes, so healthy tables waited up to 13.2 s. An outage now clears those marks.
+The test's case with an outage failed before, with intervals of up to 18 s. A single refusal outside an outage still subjects a table to the queue for two minutes.

@@ -190,6 +190,8 @@ public final class CatalogScheduler {
         refusalNanosByTable.values().removeIf(nanos -> loop.getElapsed(nanos).compareTo(REFUSAL_WINDOW) > 0);
         refusalNanosByTable.put(table, loop.getNanoTime());
         if (loop.getElapsed(lastCommitNanos).compareTo(OUTAGE_TIMEOUT) > 0) {
+            // An outage refuses all tables, so it does not show which ones a later limit applies to.
+            refusalNanosByTable.clear();
             queue.endLimit();
         } else if (refusalNanosByTable.size() > 1) {
             queue.recordRefusal(loop.getNanoTime());

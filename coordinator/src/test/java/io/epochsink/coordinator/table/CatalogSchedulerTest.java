@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The schedulers of three nodes, whose tables ask for one call a second each. */
 class CatalogSchedulerTest {
@@ -134,9 +136,17 @@ class CatalogSchedulerTest {
         assertThat(tables.get(9).maxGapMillis).isLessThan(5_000);
     }
 
-    @Test
-    void tablesThatAreOftenRefusedDelayOthersOnlyAtFirst() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void tablesThatAreOftenRefusedDelayOthersOnlyAtFirst(int earlierOutageSeconds) {
         startTables(48);
+        if (earlierOutageSeconds > 0) {
+            tables.forEach(table -> table.isAlwaysRefused = true);
+            loop.advance(Duration.ofSeconds(earlierOutageSeconds));
+            tables.forEach(table -> table.isAlwaysRefused = false);
+            loop.advance(Duration.ofSeconds(10));
+            tables.forEach(table -> table.maxGapMillis = 0);
+        }
         tables.subList(0, 30).forEach(table -> table.refusalProbability = 0.75);
         List<Table> healthyTables = tables.subList(30, 48);
 

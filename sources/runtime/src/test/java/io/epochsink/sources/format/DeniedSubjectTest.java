@@ -111,6 +111,35 @@ class DeniedSubjectTest extends RegistryTest {
     }
 
     @Test
+    void mappedProtobufFieldWithAnotherNameWaitsUntilItsNumberIsMapped() throws IOException {
+        FormatFixture job = createJob("protobuf", Map.of("total", "value.cents"), "total int");
+        job.listRows(registerProtobuf("message Event { int32 cents = 2; }").encodeRecord("cents: 5"));
+        byte[] value = registerProtobuf("message Event { int32 amount = 2; }").encodeRecord("amount: 7");
+        assertWaitingWithAdvice(job, value, "replace it with #2");
+
+        FormatFixture updated = job.replaceSource(createSource("protobuf", Map.of("total", "value.#2")));
+        updated.formats = job.formats;
+
+        assertThat(updated.listRows(value)).containsExactly(Map.of("total", 7));
+    }
+
+    @Test
+    void replacedMappedAvroFieldWaitsUntilTheMappingDecides() throws IOException {
+        FormatFixture job = createJob("avro", Map.of("total", "value.cents"), "total int");
+        job.listRows(registerAvro(CENTS).encodeRecord("{'cents': 5}"));
+        assertThat(job.listRows(
+                        registerAvro("{'name': 'note', 'type': 'string'}").encodeRecord("{'note': 'x'}")))
+                .containsExactly(Map.of("note", "x"));
+        byte[] value = registerAvro(AMOUNT).encodeRecord("{'amount': 7}");
+        assertWaitingWithAdvice(job, value, "replace it with =amount");
+
+        FormatFixture updated = job.replaceSource(createSource("avro", Map.of("total", "value.=cents")));
+        updated.formats = job.formats;
+
+        assertThat(updated.listRows(value)).containsExactly(Map.of("amount", 7));
+    }
+
+    @Test
     void replayKeepsTheDeadLetter() throws IOException {
         FormatFixture job = createJob("avro", Map.of(), "cents int");
         job.formats = RecordFormats.createForReplay(FakeRegistry.CLIENT_PROPERTIES);
@@ -126,12 +155,15 @@ class DeniedSubjectTest extends RegistryTest {
     }
 
     private static PayloadEncoder assertWaiting(FormatFixture job, byte[] value, String column) {
+        return assertWaitingWithAdvice(job, value, "source.mapping: " + column + ": value.");
+    }
+
+    private static PayloadEncoder assertWaitingWithAdvice(FormatFixture job, byte[] value, String advice) {
         assertThatThrownBy(() -> job.stageValues(value)).rootCause().hasMessageContaining("denies access");
         PayloadEncoder encoder = job.formats.createEncoder(
                 job.loggedSource, job.table.createLayout("parcels").build());
         assertThat(isAccepted(encoder, value)).isFalse();
-        assertThat(encoder.findError().orElseThrow())
-                .contains("denies access", "source.mapping: " + column + ": value.");
+        assertThat(encoder.findError().orElseThrow()).contains("denies access", advice);
         return encoder;
     }
 

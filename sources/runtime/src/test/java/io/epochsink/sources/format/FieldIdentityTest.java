@@ -113,9 +113,13 @@ class FieldIdentityTest extends RegistryTest {
         setHistoryAvailable(hasHistory);
         job.stageValues(first.encodeRecord("amount: 1"));
 
-        assertThat(job.listRows(
-                        registerProtobuf("message Event { int32 total = 1; }").encodeRecord("total: 2")))
-                .containsExactly(Map.of("cents", 2));
+        byte[] renamed = registerProtobuf("message Event { int32 total = 1; }").encodeRecord("total: 2");
+        if (hasHistory) {
+            assertThat(job.listRows(renamed)).containsExactly(Map.of("cents", 2));
+        } else {
+            // A version between the two may have lacked the number.
+            assertThatThrownBy(() -> job.stageValues(renamed)).rootCause().hasMessageContaining("denies access");
+        }
         byte[] renumbered = registerProtobuf("message Event { int32 tax = 1; }").encodeRecord("tax: 3");
         assertThat(job.getReason(renumbered)).contains("#1", "=amount").endsWith("[ambiguous_field]");
         assertThat(job.replaceSource(createSource("protobuf", Map.of("cents", "value.#1")))
@@ -412,6 +416,17 @@ class FieldIdentityTest extends RegistryTest {
 
         assertThat(new FormatFixture(directory, source, "id int", "cents int").listRows(value))
                 .containsExactly(Map.of("id", 5));
+    }
+
+    @Test
+    void mappedEnumThatIsRenamedAndBecomesANumberIsAmbiguous() throws IOException {
+        FormatFixture job = createJob("protobuf", Map.of("state", "value.status"), "state string");
+        job.listRows(registerProtobuf("message Event { Status status = 2; } enum Status { NEW = 0; PAID = 1; }")
+                .encodeRecord("status: PAID"));
+
+        assertThat(job.getReason(
+                        registerProtobuf("message Event { int32 code = 2; }").encodeRecord("code: 1")))
+                .contains("would mix symbols and numbers");
     }
 
     private void setHistoryAvailable(boolean hasHistory) {

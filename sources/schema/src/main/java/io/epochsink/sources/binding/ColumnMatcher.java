@@ -78,7 +78,7 @@ final class ColumnMatcher {
         if (column != null) {
             checkNotBranchColumn(field, column);
             checkNumberNotReused(field, column);
-            known.checkMeaning(sourcePath, field, column, false);
+            known.checkMeaning(sourcePath, field, field.name(), column, false);
         }
         return column;
     }
@@ -171,7 +171,7 @@ final class ColumnMatcher {
     }
 
     /** Returns whether Avro could resolve values of {@code type} against the field that has filled {@code column}. */
-    private static boolean isResolvable(SourceType type, Field column) {
+    static boolean isResolvable(SourceType type, Field column) {
         if (type instanceof SourceType.Union union) {
             return union.members().getFields().stream().anyMatch(member -> isResolvable(member.type(), column));
         }

@@ -27,6 +27,8 @@ final class KnownFields {
     /** The stored fields of the messages that this one replaces. The wire format cannot tell whether it only renames them. */
     final List<FieldIdentity> replaced;
 
+    final boolean lacksHistory;
+
     private final List<FieldIdentity> registered;
 
     private final RemovedFields removed;
@@ -38,7 +40,6 @@ final class KnownFields {
     private final List<Struct> structsWithSameName;
 
     private final ColumnFacts columns;
-    private final boolean lacksHistory;
     private final SetMultimap<String, Integer> numbersByName = LinkedHashMultimap.create();
     private final SetMultimap<Integer, String> namesByNumber = LinkedHashMultimap.create();
     private final SetMultimap<String, String> aliasesByName = LinkedHashMultimap.create();
@@ -88,10 +89,12 @@ final class KnownFields {
      * Throws if {@code column} would mix counts of time in two units, or an enum's symbols with its numbers.
      *
      * @param structPath the source path of {@link #struct}, which is empty at the top level
+     * @param mappedName the name by which a mapping has found {@code field}, or else its own
      * @param isConfirmed whether a mapping states that the earlier rows of the table have the meaning of the job's first record
      * @return the identity to store if the mapping confirms a unit for a column that has the unit of another job
      */
-    Optional<FieldIdentity> checkMeaning(String structPath, Member field, Field column, boolean isConfirmed)
+    Optional<FieldIdentity> checkMeaning(
+            String structPath, Member field, String mappedName, Field column, boolean isConfirmed)
             throws InvalidValueException {
         FieldIdentity identity = new FieldIdentity(struct.getName(), field, null);
         String unit = identity.meaning();
@@ -106,7 +109,13 @@ final class KnownFields {
         }
         boolean doubtsEarlierValues = !isConfirmed && columns.mayHaveEarlierValues(leaf);
         if (field.number() != 0 && leaf.kind == FieldKind.STRING) {
-            checkEnum(structPath, field, column, unit.equals(FieldIdentity.ENUM_MEANING), doubtsEarlierValues);
+            checkEnum(
+                    structPath,
+                    field,
+                    mappedName,
+                    column,
+                    unit.equals(FieldIdentity.ENUM_MEANING),
+                    doubtsEarlierValues);
         }
         if (field.number() != 0 || unit.isEmpty() || (leaf.kind != FieldKind.INT && leaf.kind != FieldKind.LONG)) {
             return Optional.empty();
@@ -169,11 +178,19 @@ final class KnownFields {
                         .formatted(schemaName, field.name(), field.meaning(), column.getPath(), columnUnit));
     }
 
-    private void checkEnum(String structPath, Member field, Field column, boolean isEnum, boolean doubtsEarlierValues)
+    private void checkEnum(
+            String structPath,
+            Member field,
+            String mappedName,
+            Field column,
+            boolean isEnum,
+            boolean doubtsEarlierValues)
             throws InvalidValueException {
         Optional<Boolean> wasEnum = stored.stream()
                 .filter(identity -> identity.number() == field.number()
-                        && (identity.name().equals(field.name()) || column.name.equals(identity.column())))
+                        && (identity.name().equals(field.name())
+                                || identity.name().equals(mappedName)
+                                || column.name.equals(identity.column())))
                 .findFirst()
                 .map(identity -> identity.meaning().equals(FieldIdentity.ENUM_MEANING));
         if (wasEnum.isEmpty()
@@ -230,6 +247,10 @@ final class KnownFields {
             return union.members().getFields().stream().flatMap(member -> streamItemTypes(member.type()));
         }
         return type.findItemType().map(KnownFields::streamItemTypes).orElse(Stream.of(type));
+    }
+
+    boolean isStored(String name, int number) {
+        return stored.stream().anyMatch(identity -> identity.name().equals(name) && identity.number() == number);
     }
 
     Set<Integer> listNumbers(String name) {

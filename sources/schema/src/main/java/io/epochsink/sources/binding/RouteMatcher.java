@@ -56,12 +56,35 @@ final class RouteMatcher {
                         && !known.listNamesOfOtherFields(other.number(), other.name())
                                 .contains(name));
         if (named.isEmpty() && renamed.size() == 1 && isPlainRename) {
+            if (other.number() != 0 && known.lacksHistory && !known.isStored(other.name(), other.number())) {
+                // Only the versions show whether one of them lacked the number.
+                throw createFailure(route, known.struct, other).withMissingHistory();
+            }
             return Optional.of(other);
         }
         if (choosesName) {
             return Optional.empty();
         }
         throw createFailure(route, known.struct, other);
+    }
+
+    /** Like {@link ColumnMatcher#checkNotRenamed}, for a {@code route} that has no field. {@code lacksColumn} selects the candidates. */
+    static void checkNotRenamed(Route route, KnownFields known, Predicate<Member> lacksColumn)
+            throws InvalidValueException {
+        if (!known.lacksHistory
+                || known.struct.getName().isEmpty()
+                || !known.isStored(route.names().get(0), 0)) {
+            return;
+        }
+        List<String> innerPath = route.names().subList(1, route.names().size());
+        for (Member field : listFields(known.struct, lacksColumn)) {
+            if (!known.isStored(field.name(), 0)
+                    && (innerPath.isEmpty()
+                            ? ColumnMatcher.isResolvable(field.type(), route.column())
+                            : findField(field.type(), innerPath).isPresent())) {
+                throw createFailure(route, known.struct, field).withMissingHistory();
+            }
+        }
     }
 
     /** Returns whether {@code route} has a form whose only purpose is to settle an ambiguity. One that leads out of an envelope, the value of {@code target}, is needed anyway. */

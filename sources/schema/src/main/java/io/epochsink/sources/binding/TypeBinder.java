@@ -245,12 +245,25 @@ final class TypeBinder {
             Optional<Member> field = RouteMatcher.findField(route, known);
             field.ifPresent(found -> fieldsByRoute.put(route, found));
             if (field.isPresent() && route.names().size() == 1) {
-                known.checkMeaning(target.path(), field.get(), route.column(), RouteMatcher.isExplicit(route, target))
+                known.checkMeaning(
+                                target.path(),
+                                field.get(),
+                                route.names().get(0),
+                                route.column(),
+                                RouteMatcher.isExplicit(route, target))
                         .ifPresent(identities::add);
                 mappedNames.add(field.get().name());
             }
         }
         Map<String, Field> columnsByName = matchColumns(known, target, mappedNames);
+        for (Route route : addsColumns ? target.routes() : List.<Route>of()) {
+            if (!fieldsByRoute.containsKey(route)) {
+                RouteMatcher.checkNotRenamed(
+                        route,
+                        known,
+                        field -> !fieldsByRoute.containsValue(field) && !columnsByName.containsKey(field.name()));
+            }
+        }
         Field ownStruct = target.findStruct();
         if (ownStruct != null
                 && !struct.getName().isEmpty()
@@ -463,7 +476,7 @@ final class TypeBinder {
                     ? null
                     : struct.findChild(otherName);
             if (other != null && !mappedColumns.contains(other) && !columns.containsKey(member.name())) {
-                known.checkMeaning(target.path(), member, other, false);
+                known.checkMeaning(target.path(), member, member.name(), other, false);
                 columns.put(member.name(), other);
             }
         }

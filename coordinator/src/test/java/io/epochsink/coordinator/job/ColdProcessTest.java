@@ -44,6 +44,19 @@ class ColdProcessTest {
     }
 
     @Test
+    void getsTheLayoutAgainAfterItsChange() {
+        job.changeJob(state -> state.getLayoutBuilder().setDataLocation("s3://moved/data"));
+
+        sendColdJoin(true);
+
+        assertThat(cold.received)
+                .filteredOn(CoordinatorMessage::hasWarmUpJob)
+                .extracting(message -> message.getWarmUpJob().getLayout())
+                .hasSize(2)
+                .endsWith(job.getJob().getLayout());
+    }
+
+    @Test
     void isLeftOutOfARoundWithAnotherCause() {
         endRound();
         sendColdJoin(true);

@@ -4,7 +4,7 @@ import static io.epochsink.simulation.Scenario.countBranch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.Jobs;
-import io.epochsink.knownissues.KnownIssue;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.simulation.runtime.Network;
 import io.epochsink.simulation.writer.SimulatedDisk;
 import java.time.Duration;
@@ -176,15 +176,17 @@ class WriterFailureTest {
             scenario.world.network.block(broken.name, Network.STORE);
             scenario.waitUntil(() -> !isMember.getAsBoolean());
             scenario.waitForSavedEpochs(2);
+            RoundId round = scenario.getJob().getRound();
 
             for (int second = 0; second < 60 && !isMember.getAsBoolean(); second++) {
                 scenario.runSeconds(1);
             }
 
-            KnownIssue.expectFailure(
-                    "A writer process cannot upload",
-                    () -> assertThat(isMember.getAsBoolean()).isFalse());
+            assertThat(isMember.getAsBoolean()).isFalse();
+            assertThat(scenario.getJob().getRound()).isEqualTo(round);
+
             scenario.world.network.unblock(broken.name, Network.STORE);
+            scenario.waitUntil(isMember);
         });
     }
 

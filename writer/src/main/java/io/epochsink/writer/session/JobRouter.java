@@ -41,6 +41,7 @@ final class JobRouter {
     private final Backoff restartBackoff;
     private final HeldSlices heldSlices = new HeldSlices();
     private final JobWarmUp warmUp;
+    private final UploadRecovery uploadRecovery;
     private @Nullable Route route;
     // Of the last Align. They outlive their round, because their reported epochs can be saved until the next Align.
     private final List<StagingGroup> groups = new ArrayList<>();
@@ -55,7 +56,9 @@ final class JobRouter {
         this.context = context;
         this.jobName = jobName;
         this.connections = connections;
-        warmUp = new JobWarmUp(context, () -> sessions.values().forEach(WriterSession::repeatOutdatedJoin));
+        Runnable repeatJoins = () -> sessions.values().forEach(WriterSession::repeatOutdatedJoin);
+        warmUp = new JobWarmUp(context, repeatJoins);
+        uploadRecovery = new UploadRecovery(context, () -> !sessions.isEmpty(), repeatJoins);
         restartBackoff = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(2), context.random());
     }
 
@@ -75,7 +78,7 @@ final class JobRouter {
             // A node may have stopped announcing the owner while the process had no writer of the job.
             connections.forEach(this::watchJob);
         }
-        session.start(firstSequence, heldSlices::getDigest, warmUp::isComplete);
+        session.start(firstSequence, heldSlices::getDigest, () -> warmUp.isComplete() && !uploadRecovery.isProbing());
         if (route != null) {
             session.onOwnerConnected(route.connection());
         }
@@ -160,11 +163,13 @@ final class JobRouter {
     private void dispatchOwnerMessage(NodeConnection connection, CoordinatorMessage message) {
         warmUp.scheduleTimeout();
         switch (message.getBodyCase()) {
-            case WARM_UP_JOB ->
+            case WARM_UP_JOB -> {
+                uploadRecovery.setLayout(message.getWarmUpJob().getLayout());
                 warmUp.startWarmUp(Align.newBuilder()
                         .setSpec(message.getWarmUpJob().getSpec())
                         .setLayout(message.getWarmUpJob().getLayout())
                         .build());
+            }
             case ROUND_OPENED ->
                 sessions.values()
                         .forEach(session ->
@@ -183,6 +188,9 @@ final class JobRouter {
                 if (refusal.getJoinSequence() != 0 || refusal.getCode() == RefusalCode.REFUSAL_CODE_EXCLUDED) {
                     exclusionReason =
                             refusal.getCode() == RefusalCode.REFUSAL_CODE_EXCLUDED ? refusal.getReason() : null;
+                }
+                if (refusal.getCode() == RefusalCode.REFUSAL_CODE_EXCLUDED) {
+                    uploadRecovery.onExclusion();
                 }
                 WriterSession session = sessions.get(refusal.getWriterId());
                 if (session != null) {
@@ -221,6 +229,7 @@ final class JobRouter {
             return;
         }
         exclusionReason = null;
+        uploadRecovery.setAlign(align);
         groups.stream().filter(group -> !group.isRunningIn(align.getRound())).forEach(StagingGroup::stop);
         boolean isTakeover =
                 align.getResumeEpoch() > 1 && !align.getSpec().getPool().isEmpty();
@@ -256,6 +265,7 @@ final class JobRouter {
             StagingStatus status = message.getStagingStatus();
             isUploadOverdue = !status.getIsThrottled() && (isUploadOverdue || !status.getIsAdvancing());
         }
+        uploadRecovery.setUploadOverdue(isUploadOverdue);
         connection.send(message.setJob(jobName).build());
     }
 

@@ -299,11 +299,10 @@ public final class WriterSession {
         repeatOutdatedJoin();
     }
 
-    /** Tells the owner that the process has warmed up, if the writer is a standby whose last Join said otherwise. */
+    /** Tells the owner whether the process is warm, if the writer is a standby whose last Join said otherwise. */
     void repeatOutdatedJoin() {
         if (state instanceof Waiting
-                && hasJoinedCold
-                && isProcessWarm.getAsBoolean()
+                && hasJoinedCold == isProcessWarm.getAsBoolean()
                 && (lastRefusalCode == RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND
                         || lastRefusalCode == RefusalCode.REFUSAL_CODE_SURPLUS
                         || lastRefusalCode == RefusalCode.REFUSAL_CODE_EXCLUDED)) {

@@ -42,6 +42,11 @@ public interface EpochStager {
         return false;
     }
 
+    /** Stores an empty object among the job's staged files. The future fails if that or the state location is refused. */
+    default CompletableFuture<?> probeUpload(Align align) {
+        return CompletableFuture.completedFuture(null);
+    }
+
     /** Prepares in the background for the first epoch of a round. The future completes when that has ended, even in a failure. */
     default CompletableFuture<?> warmUp(Align align) {
         return CompletableFuture.completedFuture(null);

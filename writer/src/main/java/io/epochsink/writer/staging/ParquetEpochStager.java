@@ -1,7 +1,11 @@
 package io.epochsink.writer.staging;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.ImmutableSortedMap;
+import io.epochsink.protocol.StagedFileNames;
 import io.epochsink.protocol.v1.Align;
+import io.epochsink.protocol.v1.RoundId;
 import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.runtime.DaemonThreads;
 import io.epochsink.storage.HedgedUploader;
@@ -125,6 +129,21 @@ public final class ParquetEpochStager implements EpochStager, AutoCloseable {
                             failure);
                     return null;
                 });
+    }
+
+    /** A writer may not delete objects. Orphan removal deletes the files of epoch 0. */
+    @Override
+    public CompletableFuture<?> probeUpload(Align align) {
+        TableLayout layout = align.getLayout();
+        String location = StagedFileNames.getStagingLocation(layout.getDataLocation(), align.getJobUuid())
+                + new StagedFileNames(RoundId.getDefaultInstance(), 0, 0)
+                        .createName(resources.random().nextLong());
+        return CompletableFuture.runAsync(
+                () -> {
+                    checkState(resources.stateAccess().checkAccess(layout), "The state location is denied");
+                    storage.withProperties(layout.getStoragePropertiesList()).putObject(location, new byte[0]);
+                },
+                probeExecutor);
     }
 
     /** Blocks while a file is being written. A write can outlast its request, if that fails or a duplicate write wins. */

@@ -18,6 +18,7 @@ import io.epochsink.protocol.v1.Slice;
 import io.epochsink.protocol.v1.StagedFile;
 import io.epochsink.writer.record.RecordLimits;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,6 +66,21 @@ class ParquetEpochStagerTest {
             assertThat(names.isValidName(file.getName())).isTrue();
         }
         assertThat(fixture.storage.objects).hasSize(2);
+    }
+
+    @Test
+    void uploadProbeSucceedsOnlyIfItStoresAFileOfEpochZero() {
+        fixture.storage.isUnavailable = true;
+        assertThat(fixture.stager.probeUpload(ALIGN)).failsWithin(Duration.ofMinutes(1));
+
+        fixture.storage.isUnavailable = false;
+        assertThat(fixture.stager.probeUpload(ALIGN)).succeedsWithin(Duration.ofMinutes(1));
+
+        assertThat(fixture.storage.objects.keySet())
+                .singleElement()
+                .asString()
+                .startsWith(StagedFileNames.getStagingLocation(ALIGN.getLayout().getDataLocation(), ALIGN.getJobUuid()))
+                .contains("/0-0-0-0-");
     }
 
     @Test

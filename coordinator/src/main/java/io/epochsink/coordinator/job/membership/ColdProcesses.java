@@ -3,9 +3,11 @@ package io.epochsink.coordinator.job.membership;
 import io.epochsink.coordinator.job.context.JobContext;
 import io.epochsink.coordinator.job.context.WriterStream;
 import io.epochsink.protocol.v1.JobState;
+import io.epochsink.protocol.v1.TableLayout;
 import io.epochsink.protocol.v1.WarmUpJob;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -16,7 +18,7 @@ import java.util.function.Predicate;
 public final class ColdProcesses {
     private final JobContext context;
     private final Exclusions exclusions;
-    private final Set<WriterStream> informedStreams = new HashSet<>();
+    private final Map<WriterStream, TableLayout> sentLayoutsByStream = new HashMap<>();
 
     ColdProcesses(JobContext context, Exclusions exclusions) {
         this.context = context;
@@ -38,7 +40,9 @@ public final class ColdProcesses {
     /** For a session that becomes or stays a standby. A member warms up from its Align. */
     void sendWarmUpIfDue(RegisteredWriter session) {
         JobState job = context.getJob();
-        if (session.isWarmingUp && job.hasLayout() && informedStreams.add(session.stream)) {
+        if (session.isWarmingUp
+                && job.hasLayout()
+                && !job.getLayout().equals(sentLayoutsByStream.put(session.stream, job.getLayout()))) {
             session.stream.send(context.newMessage()
                     .setWarmUpJob(WarmUpJob.newBuilder().setSpec(job.getSpec()).setLayout(job.getLayout()))
                     .build());
@@ -46,6 +50,6 @@ public final class ColdProcesses {
     }
 
     void removeStream(WriterStream stream) {
-        informedStreams.remove(stream);
+        sentLayoutsByStream.remove(stream);
     }
 }

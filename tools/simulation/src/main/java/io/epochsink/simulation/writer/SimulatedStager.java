@@ -27,6 +27,7 @@ import io.epochsink.writer.staging.SliceEventTime;
 import io.epochsink.writer.staging.StagedEpoch;
 import io.epochsink.writer.staging.StagingInput;
 import io.epochsink.writer.staging.StagingRequest;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -101,6 +102,16 @@ public record SimulatedStager(
                 Duration.ofMillis(Math.floorMod(scheduler.getNowNanos(), MAX_WARM_UP_MILLIS)),
                 () -> result.complete(null));
         return result;
+    }
+
+    @Override
+    public CompletableFuture<?> probeUpload(Align align) {
+        boolean isBlocked = network.isBlocked(machine, Network.STORE)
+                || network.isBlocked(Network.STORE, machine)
+                || network.isBlocked(align.getSpec().getName(), Network.STORE);
+        return isBlocked
+                ? CompletableFuture.failedFuture(new IOException("The store is unreachable from " + machine))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** A lead time near 0 makes a part race with the close. */

@@ -3,6 +3,7 @@ package io.epochsink.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.epochsink.admin.credentials.CertificateAuthority;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Permissions;
@@ -13,6 +14,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -70,6 +72,40 @@ class ReplicationTest {
                             .get());
             assertThat(result.getRejection()).contains("job name");
         }
+    }
+
+    @Test
+    void leaderReadsLittleOfItsSnapshotForAFollowerThatIsDown() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            cluster.setSnapshotInterval(20);
+            cluster.startAll();
+            cluster.stop("c2");
+            cluster.wipeDisk("c2");
+            for (int index = 0; index < 80; index++) {
+                LogRecord.Builder record = TestCluster.createSubmission("job" + index).toBuilder();
+                record.getSubmitJobBuilder().getSpecBuilder().putTableProperties("comment", "x".repeat(200_000));
+                cluster.retry(
+                        "the record is applied",
+                        () -> cluster.getMember("c0").append(record.build()).get());
+            }
+            assertThat(cluster.readState("c0").getSerializedSize()).isGreaterThan(16_000_000);
+
+            // Ratis retains each chunk for 3 s, so the bytes that it reads in that time are live at once.
+            long startBytes = sumLogAppenderAllocations();
+            Thread.sleep(3_000);
+            assertThat(sumLogAppenderAllocations() - startBytes).isLessThan(100_000_000);
+
+            cluster.startAll();
+            assertThat(cluster.readState("c2").getJobsCount()).isEqualTo(80);
+        }
+    }
+
+    private static long sumLogAppenderAllocations() {
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().contains("LogAppender"))
+                .mapToLong(thread -> threads.getThreadAllocatedBytes(thread.getId()))
+                .sum();
     }
 
     @Test

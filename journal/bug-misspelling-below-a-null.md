@@ -19,3 +19,7 @@ A null that is deeper than that object still hides it, so `{"a": {"b": null}}` d
 **Cost.** The one stop of an unconfirmed mapping can now come long after the submission, if the first objects at its parent lack a correct field that is not marked optional. The state has one more map, of version 6.
 
 **Open.** A job from 0.5.0 has no list of unconfirmed mappings. Treating all as unconfirmed would stop correct jobs with a rare field at the upgrade.
+
+That was then built, for each mapping that is not optional and has never given a value, and run on real processes. Under 0.5.0 a job with `payload: value.coupon` was submitted on an empty source, and saved 10 records without that key.
+After the upgrade it failed at its next record. Without the change it saved 10 more, and then a coupon. Up to that record its definition, input and state are also those of a job whose path is misspelled,
+and whose records have the value under another key that they may equally have for another purpose. So no rule on the records stops only the second job, and the change was dropped.

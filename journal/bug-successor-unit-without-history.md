@@ -14,7 +14,7 @@
 
 ## Still open
 
-Both have expected failures, and were examined only by reading.
+Both have expected failures, and were examined only by reading. JSON Schemas were [fixed later](bug-json-successor-mixes-units.md).
 
 | Case | What stands in the way |
 |---|---|

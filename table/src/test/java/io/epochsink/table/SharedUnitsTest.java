@@ -2,7 +2,10 @@ package io.epochsink.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.JobSpec;
+import io.epochsink.storage.EarlierRows;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 /** The layout of a job with a schema has the time units that other jobs have stored. */
@@ -27,6 +30,38 @@ class SharedUnitsTest extends SimulatedTableTest {
         setIdentities("deleted", "");
         assertThat(committer.loadTable().getLayout(spec.build()).getFieldIdentities())
                 .isEqualTo(formatIdentities(""));
+    }
+
+    @Test
+    void jsonJobWithARegistryHasAConstantMarkOfEarlierRows() {
+        TestJob job = startJob();
+        String optionsJson = "{\"schema_registry_url\": \"http://localhost:8081\"}";
+        assertThat(readIdentities(optionsJson)).isEmpty();
+
+        committer.commitEpoch(job);
+        String identities = readIdentities(optionsJson);
+        fixture.loadTable()
+                .updateSchema()
+                .addColumn("note", Types.StringType.get())
+                .commit();
+
+        assertThat(identities).contains(EarlierRows.TOPIC).isEqualTo(readIdentities(optionsJson));
+    }
+
+    @Test
+    void jobWithASchemaFileHasAMarkOfEarlierRows() {
+        committer.commitEpoch(startJob());
+
+        String identities = readIdentities("{\"format\": \"avro\", \"schema_texts\": {}}");
+
+        KnownIssue.expectFailure(
+                "A job with a schema file", () -> assertThat(identities).contains(EarlierRows.TOPIC));
+    }
+
+    private String readIdentities(String optionsJson) {
+        JobSpec.Builder spec = TestJob.createSpec("successor").toBuilder();
+        spec.getSourceBuilder().setOptionsJson(optionsJson);
+        return committer.loadTable().getLayout(spec.build()).getFieldIdentities();
     }
 
     private static String formatIdentities(String topics) {

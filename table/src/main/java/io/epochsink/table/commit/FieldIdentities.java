@@ -30,10 +30,14 @@ public final class FieldIdentities {
     /** Returns the identities for the job's layout. */
     static String resolveIdentities(TableMetadata metadata, JobSpec spec, Supplier<SharedUnits> units) {
         String stored = readProperty(metadata, spec.getName());
-        String own = stored.isEmpty() && hasRows(metadata) && readsRegisteredBinaryRecords(spec)
-                ? EarlierRows.encodeIdentities(metadata.lastColumnId())
-                : stored;
         String options = spec.getSource().getOptionsJson();
+        // The registry shows which meanings earlier rows can have. A JSON job may never store identities, so its mark
+        // must not
+        // change with the table's columns.
+        String own = stored.isEmpty() && hasRows(metadata) && options.contains("\"schema_registry_url\"")
+                ? EarlierRows.encodeIdentities(
+                        BINARY_FORMAT.matcher(options).find() ? metadata.lastColumnId() : Integer.MAX_VALUE)
+                : stored;
         return options.contains("\"schema_registry_url\"") || options.contains("\"schema_texts\"")
                 ? units.get().addUnits(spec.getName(), own)
                 : own;
@@ -49,12 +53,5 @@ public final class FieldIdentities {
         Snapshot head = metadata.currentSnapshot();
         return head != null
                 && (head.summary() == null || !"0".equals(head.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP)));
-    }
-
-    /** Such a job stores identities before its first row, and its registry shows which meanings earlier rows can have. */
-    private static boolean readsRegisteredBinaryRecords(JobSpec spec) {
-        String options = spec.getSource().getOptionsJson();
-        return options.contains("\"schema_registry_url\"")
-                && BINARY_FORMAT.matcher(options).find();
     }
 }

@@ -214,7 +214,11 @@ final class PayloadReader {
                         compileJson(bindings.binder.bindJsonValue(declared)), null, null, Optional.empty(), null);
             }
             return schema != null && declared instanceof SourceType.Struct
-                    ? compileDeclaredJson(bindings.binder.bindJsonValue(declared), declared, schema.topic())
+                    ? compileDeclaredJson(
+                            bindings.binder.bindJsonValue(declared),
+                            declared,
+                            schema.topic(),
+                            schema.registered().history())
                     : new CompiledValue(
                             compileJson(bindings.binder.bindJsonValue(null)), null, null, Optional.empty(), null);
         }
@@ -226,8 +230,9 @@ final class PayloadReader {
                 compileBinary(schema, binding.getRoot()), binding, null, binding.findNextLayout(), schema);
     }
 
-    private CompiledValue compileDeclaredJson(JsonBinding binding, SourceType declared, String topicName) {
-        JsonUnits units = bindings.binder.bindJsonUnits(binding, declared, topicName);
+    private CompiledValue compileDeclaredJson(
+            JsonBinding binding, SourceType declared, String topicName, SchemaHistory history) {
+        JsonUnits units = bindings.binder.bindJsonUnits(binding, declared, topicName, history);
         ValueReader json = compileJson(units.createBinding());
         ValueReader reader = () -> {
             json.readValue();
@@ -263,7 +268,10 @@ final class PayloadReader {
         SourceType type = schema.deriveType();
         if (schema.registered().schema().getFormat() == Format.JSON) {
             CompiledValue key = compileDeclaredJson(
-                    bindings.binder.bindJsonKey(mapping, type), type, TableBinder.getKeyTopic(schema.topic()));
+                    bindings.binder.bindJsonKey(mapping, type),
+                    type,
+                    TableBinder.getKeyTopic(schema.topic()),
+                    schema.registered().history());
             return reportNextLayout(key.reader, key.nextLayout);
         }
         RecordBinding binding = bindings.binder.bindKey(

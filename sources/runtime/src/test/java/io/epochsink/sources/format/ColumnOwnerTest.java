@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.epochsink.kafkabroker.FakeRegistry;
-import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.storage.EarlierRows;
 import java.io.IOException;
@@ -236,15 +235,17 @@ class ColumnOwnerTest extends RegistryTest {
     @Test
     void unitOfEarlierRowsIsUnknownIfTheJsonSchemasHaveTwo() throws IOException {
         String schema = "{'properties': {'at': {'type': 'integer', 'title': 'io.debezium.time.%s'}}}";
-        registerJson(schema.formatted("Time"));
+        byte[] millis = registerJson(schema.formatted("Time")).encodeRecord("{'at': 1}");
+        assertThat(createSuccessor("json", "at long").listRows(millis)).hasSize(1);
         byte[] micros = registerJson(schema.formatted("MicroTime")).encodeRecord("{'at': 1000}");
+        FormatFixture job = createSuccessor("json", "at long");
 
-        List<Object> rows =
-                createSuccessor("json", "at long").stageValues(micros).rows();
-
-        KnownIssue.expectFailure(
-                "A job with a JSON Schema or a schema file",
-                () -> assertThat(rows).isEmpty());
+        assertThat(job.getReason(micros)).contains("different units").endsWith(AMBIGUOUS);
+        assertThat(job.replaceSource(createSource("json", Map.of("at", "value.at")))
+                        .stageValues(micros, millis)
+                        .reasons())
+                .containsOnlyKeys(1L);
+        assertThat(createSuccessor("json", "id long").listRows(micros)).hasSize(1);
     }
 
     @Test

@@ -1,8 +1,12 @@
 package io.epochsink.sources.binding;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.SetMultimap;
 import io.epochsink.sources.schema.JsonTypes;
+import io.epochsink.sources.schema.SchemaHistory;
 import io.epochsink.sources.schema.SourceType;
+import io.epochsink.storage.DeadLetterReason;
 import io.epochsink.writer.record.Field;
 import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
@@ -15,12 +19,13 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the counts of time in one integer column to one unit, for the records of one JSON Schema. The unit of a field's first
- * record is stored with the job's field identities.
+ * record is stored with the job's field identities. Earlier rows can have the unit of any version of the subject.
  */
 public final class JsonUnits {
     /** Under this name, the stored identities list the paths of the JSON values that are counts of time. */
@@ -32,12 +37,17 @@ public final class JsonUnits {
     private final List<FieldIdentity> identities = new ArrayList<>();
     private final Set<Field> excludedColumns;
     private final Map<List<String>, InvalidValueException> failuresByPath = new LinkedHashMap<>();
+    private final SetMultimap<Field, String> declaredUnits = HashMultimap.create();
+    private final SchemaHistory history;
+    private @Nullable List<JsonUnits> versions;
 
     JsonUnits(
             JsonBinding binding,
             SourceType declaredType,
             Collection<FieldIdentity> storedOfTopic,
-            ColumnFacts columns) {
+            ColumnFacts columns,
+            SchemaHistory history) {
+        this.history = history;
         this.columns = columns;
         initialBinding = binding;
         stored = storedOfTopic;
@@ -124,21 +134,49 @@ public final class JsonUnits {
 
     /** A mapping settles the conflict in a field's own column, which the field then does not fill. */
     private void addCount(FieldIdentity count, SourceType type, Field column, List<String> path, boolean isMapped) {
-        String firstUnit = columns.findUnit(column)
+        declaredUnits.put(column, count.meaning());
+        Optional<String> storedUnit = columns.findUnit(column)
                 .or(() -> stored.stream()
                         .filter(identity -> identity.structName().equals(STRUCT_NAME))
                         .filter(identity -> identity.name().equals(count.name())
                                 || column.getPath().equals(identity.column()))
                         .map(FieldIdentity::meaning)
-                        .findFirst())
-                .orElse(count.meaning());
-        if (firstUnit.equals(count.meaning())) {
+                        .findFirst());
+        String firstUnit = storedUnit.orElse(count.meaning());
+        boolean isUnknown = storedUnit.isEmpty() && mayHaveOtherUnit(column, count.meaning());
+        if (firstUnit.equals(count.meaning()) && !isUnknown) {
             identities.add(count);
             columns.createUnitEntry(column, type).ifPresent(identities::add);
         } else if (isMapped && !initialBinding.mappedColumns().contains(column)) {
             excludedColumns.add(column);
+        } else if (isUnknown) {
+            failuresByPath.put(
+                    path,
+                    new InvalidValueException(
+                            DeadLetterReason.AMBIGUOUS_FIELD,
+                            "in the JSON Schema, field %s has different units in the versions of its subject, and the table has rows of unknown versions; if column %s holds only counts of %s, confirm that with an entry of source.mapping for that column, and otherwise give the field another column"
+                                    .formatted(count.name(), column.getPath(), count.meaning())));
         } else {
             failuresByPath.put(path, KnownFields.createUnitFailure("the JSON Schema", count, column, firstUnit));
         }
+    }
+
+    /** A mapping of {@code column}, or of the list or map that contains it, confirms {@code unit} for its earlier rows. */
+    private boolean mayHaveOtherUnit(Field column, String unit) {
+        if (!columns.mayHaveEarlierValues(column)
+                || initialBinding.mappedColumns().stream()
+                        .anyMatch(mapped ->
+                                mapped.equals(column) || (column.isInListOrMap() && mapped.hasDescendant(column)))) {
+            return false;
+        }
+        if (versions == null) {
+            versions = history.versions().stream()
+                    .flatMap(List::stream)
+                    .map(type -> new JsonUnits(initialBinding, type, stored, columns, SchemaHistory.UNKNOWN))
+                    .toList();
+        }
+        return versions.stream()
+                .flatMap(version -> version.declaredUnits.get(column).stream())
+                .anyMatch(other -> !other.equals(unit));
     }
 }

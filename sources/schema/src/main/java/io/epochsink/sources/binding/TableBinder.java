@@ -140,9 +140,13 @@ public final class TableBinder {
     }
 
     /** Returns the units of the counts of time that a JSON Schema of {@code topic} declares. */
-    public JsonUnits bindJsonUnits(JsonBinding binding, SourceType declaredType, String topic) {
+    public JsonUnits bindJsonUnits(JsonBinding binding, SourceType declaredType, String topic, SchemaHistory history) {
         return new JsonUnits(
-                binding, declaredType, storedIdentities.identitiesByTopic().get(topic), createColumnFacts(topic));
+                binding,
+                declaredType,
+                storedIdentities.identitiesByTopic().get(topic),
+                createColumnFacts(topic),
+                history);
     }
 
     /** Returns the name under which the identities of the keys of {@code topic} are stored. */

@@ -110,6 +110,7 @@ class DeadLetterSourceTimeTest extends SequencedTableTest {
         TableFixture.waitUntil("the scan has ended", () -> getCounts().hasDeletedCount());
         assertThat(getCounts().getDeletedCount()).isEqualTo(deletesRestoredEpoch ? 2 : 0);
         saveEpochs(1);
+        waitForSourceTime();
         assertThat(readOpenCount()).isEqualTo(deletesRestoredEpoch ? "0" : "2");
     }
 
@@ -150,6 +151,7 @@ class DeadLetterSourceTimeTest extends SequencedTableTest {
         node = new TestNode(fixture, TestNode.createState(job));
 
         saveEpochs(1);
+        waitForSourceTime();
         assertThat(readOpenCount()).isEqualTo("3");
         assertThat(node.getTableStatus().getDeadLettersOrThrow(removedName).getSavedCount())
                 .isEqualTo(4);
@@ -180,6 +182,7 @@ class DeadLetterSourceTimeTest extends SequencedTableTest {
         TableFixture.waitUntil("one batch is counted", () -> getCounts().getReplayedCount() == 1);
         fixture.loadTable().manageSnapshots().rollbackTo(snapshotId).commit();
         saveEpochs(1);
+        waitForSourceTime();
         assertThat(readOpenCount()).isEqualTo("2");
     }
 

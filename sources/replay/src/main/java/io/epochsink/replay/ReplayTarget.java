@@ -21,6 +21,7 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.commit.FieldIdentities;
 import io.epochsink.table.commit.LoadedTable;
 import io.epochsink.table.commit.MissingTable;
+import io.epochsink.table.commit.ReleasedInput;
 import io.epochsink.table.commit.TableClient;
 import io.epochsink.table.ledger.Ledger;
 import io.epochsink.table.ledger.OffsetPartition;
@@ -62,6 +63,9 @@ final class ReplayTarget {
     private final ReplayLedger ledger;
     private final Watermark watermark;
 
+    /** As of the first load. The committer refuses a batch once a later rollback has removed all epochs. */
+    private final ReleasedInput releasedInput;
+
     /** The latest descendant of {@link #watermark}. A batch names it, so that the committer reads few ledger entries. */
     private Watermark verifiedWatermark;
 
@@ -87,6 +91,7 @@ final class ReplayTarget {
         if (watermark.isRolledBack()) {
             throw new InvalidJobException(table.describeRollback(spec.getTable(), spec.getName()));
         }
+        releasedInput = new ReleasedInput(storage, table, spec.getName());
         verifiedWatermark = watermark;
         history = readHistory();
     }
@@ -119,9 +124,9 @@ final class ReplayTarget {
         return requireNonNull(index).getOffsets().containsOffset(letter.slice(), letter.offset());
     }
 
-    /** Returns whether a rollback has removed the epoch of {@code letter} and all before it, so that another job may save its record. */
+    /** Returns whether another job may save the record of {@code letter}, after a rollback of its epoch and all before it. */
     boolean isInputReleased(DeadLetter letter) {
-        return table.lacksAllEpochsUpTo(watermark.jobUuid(), letter.epoch());
+        return releasedInput.containsRecord(letter.epoch(), letter.slice(), letter.offset());
     }
 
     /** Returns whether the batch that saved {@code letter} may be rolled back, and the snapshots that would show it have expired. */

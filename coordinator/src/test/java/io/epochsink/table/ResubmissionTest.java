@@ -547,6 +547,29 @@ class ResubmissionTest extends SimulatedTableTest {
     }
 
     @Test
+    void epochsThatReturnAfterTheStartOffsetsHaveMovedAreSavedInput() {
+        TestJob first = startKafkaJob("first");
+        long targetId = committer.loadTable().getHeadSnapshotId();
+        committer.commitEpoch(first);
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        TestJob second = startKafkaJob("second");
+        committer.commitEpochs(second, 2);
+        long headId = committer.loadTable().getHeadSnapshotId();
+        fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
+        assertThat(committer.acceptRollback(targetId)).isEmpty();
+        JobState adopted = submitJob(second);
+        second.changeState(state -> state.clearSlices().addAllSlices(adopted.getSlicesList()));
+        committer.commitBatch(second.toBatch(second.prepareEmptyEpoch()));
+        assertThat(readSavedSlices("second")).extracting(Slice::getStartOffset).containsExactly(6L, 6L);
+
+        fixture.loadTable().manageSnapshots().setCurrentSnapshot(headId).commit();
+        assertThat(committer.acceptRollback(headId)).isEmpty();
+
+        assertThat(submitJob(first).getFailure()).contains("job second has taken over at offset 0");
+        assertThat(readSavedSlices("second")).extracting(Slice::getStartOffset).containsExactly(0L, 0L);
+    }
+
+    @Test
     void resumedJobKeepsItsStartOffsetsUnlessAnotherJobHasItsLostRecords() {
         TestJob job = startKafkaJob("first");
         long targetId = committer.loadTable().getHeadSnapshotId();
@@ -664,6 +687,15 @@ class ResubmissionTest extends SimulatedTableTest {
 
     private JobState submitJob(TestJob job) {
         return runJob(job, createSubmission(job));
+    }
+
+    /** Returns the slices with which a new job's are compared. */
+    private List<Slice> readSavedSlices(String job) {
+        return fixture.warehouse
+                .readPositions(TableFixture.TABLE, Set.of())
+                .join()
+                .get(job)
+                .slices();
     }
 
     private JobState resumeJob(TestJob job) {

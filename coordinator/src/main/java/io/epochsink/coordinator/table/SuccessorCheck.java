@@ -42,11 +42,12 @@ final class SuccessorCheck {
     /** After this time, a read no longer delays a job that can do without it. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
-    /** The position at the watermark with {@code digest}. */
-    private record Entry(ByteString digest, JobPosition position, SavedRanges ranges) {
-        Entry(ByteString digest, JobPosition position) {
+    /** The position at the watermark with {@code digest}. {@code lastEpochBeforeLoss} is 0 for one from the replicated state. */
+    private record Entry(ByteString digest, long lastEpochBeforeLoss, JobPosition position, SavedRanges ranges) {
+        Entry(ByteString digest, long lastEpochBeforeLoss, JobPosition position) {
             this(
                     digest,
+                    lastEpochBeforeLoss,
                     position,
                     new SavedRanges(position.slices(), position.checkpoint(), position.firstLinesHashes()));
         }
@@ -212,7 +213,7 @@ final class SuccessorCheck {
         return pollEntry(name, watermark, view)
                 .map(entry -> watermark.mayHaveEpochsOnMain()
                         ? entry
-                        : new Entry(entry.digest(), entry.position().withEmptyRanges()))
+                        : new Entry(entry.digest(), 0, entry.position().withEmptyRanges()))
                 .map(Entry::ranges);
     }
 
@@ -228,12 +229,18 @@ final class SuccessorCheck {
     /** The watermark of a running job changes faster than it can be read, so the replicated state has precedence. */
     private Optional<Entry> pollEntry(String name, Watermark watermark, TableView view) {
         Entry cached = entriesByJob.get(name);
-        if (cached != null && cached.digest().equals(watermark.digest())) {
+        // Only the ledger has the start offsets of epochs that have returned to main. A running job excludes others
+        // without them.
+        boolean isRunning = lastEpochsByUuid.containsKey(watermark.jobUuid());
+        if (cached != null
+                && cached.digest().equals(watermark.digest())
+                && (isRunning || cached.lastEpochBeforeLoss() == watermark.lastEpochBeforeLoss())) {
             return Optional.of(cached);
         }
-        JobPosition known = findPositionInState(name, watermark, view);
+        JobPosition known =
+                isRunning || watermark.lastEpochBeforeLoss() == 0 ? findPositionInState(name, watermark, view) : null;
         if (known != null) {
-            entriesByJob.put(name, new Entry(watermark.digest(), known));
+            entriesByJob.put(name, new Entry(watermark.digest(), 0, known));
             return Optional.ofNullable(entriesByJob.get(name));
         }
         startRead(name, watermark, view);
@@ -280,7 +287,8 @@ final class SuccessorCheck {
                     context.store
                             .readSavedPosition(view, name, watermark)
                             .exceptionallyCompose(failure -> skipLostLedger(name, failure)),
-                    position -> entriesByJob.put(name, new Entry(watermark.digest(), position)));
+                    position -> entriesByJob.put(
+                            name, new Entry(watermark.digest(), watermark.lastEpochBeforeLoss(), position)));
         }
     }
 

@@ -34,6 +34,21 @@ public record JobPosition(
         this(checkpoint, slices, List.of());
     }
 
+    /** Returns this position with the start offsets of {@code earlierSlices}, which are those of an earlier epoch of the job. */
+    public JobPosition withStartOffsetsOf(List<Slice> earlierSlices) {
+        List<Slice> result = new ArrayList<>(slices);
+        for (int index = 0; index < Math.min(slices.size(), earlierSlices.size()); index++) {
+            Slice earlier = earlierSlices.get(index);
+            result.set(
+                    index,
+                    slices.get(index).toBuilder()
+                            .setStartOffset(earlier.getStartOffset())
+                            .setStartFingerprint(earlier.getStartFingerprint())
+                            .build());
+        }
+        return new JobPosition(checkpoint, result, repeatsInputOf, firstLinesHashes, sourceType);
+    }
+
     /** Returns this position with each slice starting where it ends, for a job whose epochs were all rolled back. */
     public JobPosition withEmptyRanges() {
         List<Slice> emptySlices = new ArrayList<>(slices);

@@ -11,6 +11,7 @@ import io.epochsink.protocol.v1.Checkpoint;
  *     the last epoch that {@code main} is known to hold, which is lower.
  * @param deadLetterCount the dead letters of all epochs up to this one
  * @param mayHaveEpochsOnMain false only if {@code main} is proven to have none of the job's epochs, also after that was accepted
+ * @param lastEpochBeforeLoss the first epoch on {@code main} whose successor is proven to be absent from it, or 0
  */
 public record Watermark(
         String jobUuid,
@@ -19,7 +20,8 @@ public record Watermark(
         String ledgerLocation,
         long lastEpochOnMain,
         long deadLetterCount,
-        boolean mayHaveEpochsOnMain) {
+        boolean mayHaveEpochsOnMain,
+        long lastEpochBeforeLoss) {
     /** Creates a watermark whose {@code lastEpochOnMain} is exact. */
     public Watermark(
             String jobUuid,
@@ -28,7 +30,7 @@ public record Watermark(
             String ledgerLocation,
             long lastEpochOnMain,
             long deadLetterCount) {
-        this(jobUuid, epoch, digest, ledgerLocation, lastEpochOnMain, deadLetterCount, lastEpochOnMain > 0);
+        this(jobUuid, epoch, digest, ledgerLocation, lastEpochOnMain, deadLetterCount, lastEpochOnMain > 0, 0);
     }
 
     public boolean matches(Checkpoint checkpoint) {

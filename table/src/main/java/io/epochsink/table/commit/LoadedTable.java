@@ -156,7 +156,8 @@ public final class LoadedTable implements TableView {
                         watermark.ledger(),
                         findLastEpochOnMain(job, watermark),
                         watermark.deadLetterCount(),
-                        mayHaveEpochsOnMain(watermark)));
+                        mayHaveEpochsOnMain(watermark),
+                        findLastEpochBeforeLoss(watermark)));
     }
 
     @Override
@@ -532,6 +533,17 @@ public final class LoadedTable implements TableView {
 
     private boolean mayHaveEpochsOnMain(JobWatermark watermark) {
         return watermark.epoch() > 0 && !lacksAllEpochsUpTo(watermark.jobUuid(), watermark.epoch());
+    }
+
+    private long findLastEpochBeforeLoss(JobWatermark watermark) {
+        RangeSet<Long> absent = watermark.epoch() > 0 ? absentEpochsByUuid.get().get(watermark.jobUuid()) : null;
+        return absent == null
+                ? 0
+                : absent.asRanges().stream()
+                        .mapToLong(range -> range.lowerEndpoint() - 1)
+                        .filter(epoch -> epoch > 0 && epoch < watermark.epoch())
+                        .findFirst()
+                        .orElse(0);
     }
 
     /** Returns whether {@code main} is proven to lack the job's epochs 1 to {@code epoch}. Another job may then read their input. */

@@ -88,13 +88,17 @@ public final class ReleasedInput {
     private void addRanges(Ranges result, String name, Watermark saved) {
         // Such a job's start offsets may have moved past its lost dead letters, which a replay can still save.
         boolean mayHaveMoved = table.lacksAllEpochsUpTo(saved.jobUuid(), 1);
-        for (SavedRange range :
-                SavedPosition.of(PositionReader.readIntactPosition(storage, saved)).ranges()) {
+        for (SavedRange range : SavedPosition.of(PositionReader.readIntactPosition(storage, saved))
+                .ranges()) {
             if (!name.equals(job)) {
                 long startOffset = mayHaveMoved ? 0 : range.startOffset();
                 result.others()
                         .add(new SavedRange(
-                                range.name(), range.identity(), startOffset, range.endOffset(), range.firstLinesHash()));
+                                range.name(),
+                                range.identity(),
+                                startOffset,
+                                range.endOffset(),
+                                range.firstLinesHash()));
             } else if (range.startOffset() < range.endOffset()) {
                 result.own().put(range.name(), range);
             }

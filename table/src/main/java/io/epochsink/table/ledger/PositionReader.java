@@ -17,6 +17,7 @@ import io.epochsink.table.v1.LedgerOwner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Recovers a job's position from its watermark and the ledger. */
 public final class PositionReader {
@@ -43,10 +44,37 @@ public final class PositionReader {
         return toPosition(ledger.readEntry(head), watermark.digest());
     }
 
-    /** See {@link TableStore#readIntactPosition}. */
+    /**
+     * See {@link TableStore#readIntactPosition}. A job's start offsets can move while it has no epoch on {@code main}. If that
+     * rollback was undone, the result has those of the epochs that have returned, unless their entry is trimmed or lost.
+     */
     public static JobPosition readIntactPosition(ObjectStorage storage, Watermark watermark) {
+        JobPosition position =
+                readIntact(storage, () -> readPosition(storage, watermark, Checkpoint.getDefaultInstance()));
+        if (watermark.lastEpochBeforeLoss() == 0 || position.slices().isEmpty()) {
+            return position;
+        }
         try {
-            return readPosition(storage, watermark, Checkpoint.getDefaultInstance());
+            return readIntact(storage, () -> restoreStartOffsets(storage, watermark, position));
+        } catch (InvalidJobException lostEntry) {
+            return position;
+        }
+    }
+
+    private static JobPosition restoreStartOffsets(ObjectStorage storage, Watermark watermark, JobPosition position) {
+        Ledger ledger = Ledger.openAt(storage, watermark.ledgerLocation());
+        if (watermark.lastEpochBeforeLoss() < ledger.readFloor()) {
+            return position;
+        }
+        EntryReference earlier = ledger.findAncestor(
+                Ledger.createReference(watermark.epoch(), watermark.digest()), watermark.lastEpochBeforeLoss());
+        return position.withStartOffsetsOf(
+                toPosition(ledger.readEntry(earlier), earlier.getDigest()).slices());
+    }
+
+    private static JobPosition readIntact(ObjectStorage storage, Supplier<JobPosition> reader) {
+        try {
+            return reader.get();
         } catch (DamagedFileException e) {
             if (e.isStoredObjectDamaged(storage)) {
                 throw new InvalidJobException(String.valueOf(e.getMessage()));

@@ -13,16 +13,18 @@ import java.util.function.Supplier;
 
 /**
  * The positions of deleted jobs that a running job of the process still references. Each job of a table compares its new slices
- * with them, so they are read and held once. A digest determines its position, so an entry is never outdated. Thread-safe.
+ * with them, so they are read and held once. A key determines its position, so an entry is never outdated. Thread-safe.
  */
 public final class SavedPositionCache {
-    private final Cache<ByteString, JobPosition> positionsByDigest =
+    private record Key(ByteString digest, long lastEpochBeforeLoss) {}
+
+    private final Cache<Key, JobPosition> positions =
             CacheBuilder.newBuilder().weakValues().build();
 
     /** Concurrent calls for one watermark share a call of {@code reader}, and its exception. */
     public JobPosition getOrRead(Watermark watermark, Supplier<JobPosition> reader) {
         try {
-            return positionsByDigest.get(watermark.digest(), reader::get);
+            return positions.get(new Key(watermark.digest(), watermark.lastEpochBeforeLoss()), reader::get);
         } catch (ExecutionException | UncheckedExecutionException e) {
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             Throwables.throwIfUnchecked(cause);

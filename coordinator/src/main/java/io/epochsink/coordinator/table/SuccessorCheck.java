@@ -42,7 +42,7 @@ final class SuccessorCheck {
     /** After this time, a read no longer delays a job that can do without it. */
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
 
-    /** The position at the watermark with {@code digest}. {@code lastEpochBeforeLoss} is 0 for one from the replicated state. */
+    /** The position at the epoch with {@code digest}. {@code lastEpochBeforeLoss} is 0 for one from the replicated state. */
     private record Entry(ByteString digest, long lastEpochBeforeLoss, JobPosition position, SavedRanges ranges) {
         Entry(ByteString digest, long lastEpochBeforeLoss, JobPosition position) {
             this(
@@ -240,7 +240,8 @@ final class SuccessorCheck {
         JobPosition known =
                 isRunning || watermark.lastEpochBeforeLoss() == 0 ? findPositionInState(name, watermark, view) : null;
         if (known != null) {
-            entriesByJob.put(name, new Entry(watermark.digest(), 0, known));
+            // After a restore the state is ahead of the watermark, and its offsets must not outlive the job's deletion.
+            entriesByJob.put(name, new Entry(known.checkpoint().getDigest(), 0, known));
             return Optional.ofNullable(entriesByJob.get(name));
         }
         startRead(name, watermark, view);

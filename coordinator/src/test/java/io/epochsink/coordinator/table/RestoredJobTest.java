@@ -118,6 +118,24 @@ class RestoredJobTest {
         assertThat(updates.stream().anyMatch(JobUpdate::hasAdoptWatermark)).isNotEqualTo(fails);
     }
 
+    @Test
+    void resubmittedJobIsNotComparedByTheOffsetsThatARestoreHasRemoved() {
+        JobState.Builder ahead = saveJob("job", 0, 100).toBuilder();
+        ahead.getCommittedBuilder()
+                .setEpoch(2)
+                .setDigest(ByteString.copyFromUtf8("lost"))
+                .setEndOffsets(0, 300);
+        JobState successor = saveJob("successor", 100, 200);
+        // The check of another job reads this one's position from the state.
+        planJobs(
+                ahead.build(),
+                JobState.newBuilder().setSpec(successor.getSpec()).build());
+
+        planJobs(JobState.newBuilder().setSpec(ahead.getSpec()).build());
+
+        assertThat(getFailure()).contains(TAKEOVER_ERROR);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void restoredJobCommitsNoPreparedEpochAfterATakeover(boolean isSuccessorInState) {

@@ -121,6 +121,8 @@ Each entry records one design decision: the problem, the options with their figu
 - [Running the fleet](fleet.md)
 - [Where the fleet's time goes](fleet-runs.md)
 - [Where the fleet's time goes in 0.6.0](fleet-time.md)
+- [The final check of release 0.6.0](final-check.md)
+- [Two open bugs of maintenance that were examined and left](deletion-after-a-setting.md)
 - [A random test of the runbook's procedures](random-procedures.md)
 - [Open bugs that testers found in the latest fixes](open-finds-of-the-latest-fixes.md)
 - [Known issues that stored data cannot decide](undecidable-histories.md)
@@ -481,7 +483,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A misspelled mapping saved nulls](bug-misspelled-mapping-saves-nulls.md)
 - [An accepted nested mapping was ignored](bug-nested-mapping-is-ignored.md)
 - [A new owner's catalog id hid the records of lost jobs](bug-new-owner-hides-job-records.md)
-- [An hour is complete although some of its records are dead letters (open)](bug-open-dead-letters-and-source-time.md)
+- [An hour is complete although some of its records are dead letters](bug-open-dead-letters-and-source-time.md)
 - [A table whose name has `?` was unreadable](bug-question-mark-in-table-name.md)
 - [Two read errors counted as "no successor"](bug-read-errors-hide-successor.md)
 - [A removed watermark hid one loss, and revived another](bug-removed-watermark-and-lost-offsets.md)
@@ -567,3 +569,33 @@ Each entry records one design decision: the problem, the options with their figu
 - [The Raft snapshot exhausted the heap](bug-snapshot-exhausts-the-heap.md)
 - [A key that could get no column shortened every epoch](bug-unusable-key-shortens-epochs.md)
 - [A rollback past an acceptance named too few lost epochs](bug-rollback-past-an-acceptance.md)
+- [`audit` did not verify a table after another client had expired its deletion](bug-audit-after-expired-deletion.md)
+- [A table without orphan removal had no usable backup of the catalog](bug-backup-without-orphan-removal.md)
+- [After a restore, a job was compared by offsets that the table had lost](bug-cached-position-outlives-restore.md)
+- [A deleted job's damaged record kept a new job from starting](bug-damaged-record-blocks-new-job.md)
+- [A correct mapping stopped its job or its replay](bug-declared-path-stops-a-job.md)
+- [A failover before a pause left the table unverified](bug-failed-owner-leaves-table-unverified.md)
+- [A job stopped for a missing file that had returned](bug-file-check-is-not-repeated.md)
+- [A writer that may not store dead letters kept its slices](bug-first-epoch-overtakes-access-probe.md)
+- [A job with a JSON Schema mixed time units with earlier rows](bug-json-successor-mixes-units.md)
+- [A large record waits for the backlog of other slices (open)](bug-large-record-waits-for-a-backlog.md)
+- [A mapped field skipped three checks of its identity](bug-mapped-field-skips-history-checks.md)
+- [The final encoding of a paused job's last file came after 64 s instead of 30 s](bug-merge-postpones-final-encoding.md)
+- [Moved start offsets hid the epochs of an undone rollback](bug-moved-start-hides-returned-epochs.md)
+- [A process that could not upload was readmitted after each exclusion](bug-process-without-uploads-is-readmitted.md)
+- [The removal of a watermark closed its job's dead letters](bug-removed-watermark-uncounts-dead-letters.md)
+- [A replay refused the dead letters of a job that had continued](bug-replay-refuses-continued-job.md)
+- [After any rollback, a second replay made replayed dead letters count as open](bug-replayed-dead-letters-count-as-open.md)
+- [After a restore, snapshots counted too few open dead letters](bug-restore-keeps-deleted-count.md)
+- [A restore of the catalog and the coordinators to just before an update changed saved values](bug-restored-state-lacks-an-update.md)
+- [A job repeated its successor after a rollback was undone](bug-resumed-successor-is-repeated.md)
+- [A kill after `isRevoked()` saved discarded records](bug-revocation-precedes-discard.md)
+- [A rewrite with an undone schema was committed after a restore](bug-rewrite-survives-a-restore.md)
+- [A paused job's count of open dead letters stayed 0 after a rolled-back deletion](bug-rolled-back-deletion-stays-counted.md)
+- [A slow `audit` took minutes, and gave no verdict](bug-slow-audit-gives-no-verdict.md)
+- [The Raft leader ran out of memory while a follower that needed its snapshot was down](bug-snapshot-retries-exhaust-the-heap.md)
+- [A follower that did not replicate stalled its partition for 5 minutes](bug-stalled-follower.md)
+- [Uneven epochs left rows out of order within a file](bug-tasks-skip-epochs.md)
+- [One unreadable requirement stopped every job of its table](bug-unreadable-requirement-stops-all-jobs.md)
+- [An update skipped its check if it preceded the record of the previous check](bug-update-races-its-check.md)
+- [An upgraded job's first change of its decoding was not recorded](bug-upgraded-job-has-no-decoding.md)

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.Align;
 import io.epochsink.protocol.v1.Slice;
 import io.epochsink.writer.staging.RecordEncoding;
@@ -223,6 +224,28 @@ class WriterLogTest {
 
         assertThat(full.log.getStatistics().fullCount()).isPositive();
         assertThat(LogFixture.appendRecord(rewind.appenders().get(2), 59)).isEqualTo(AppendStatus.APPENDED);
+    }
+
+    @Test
+    void largeRecordIsAdmittedBesideTheBacklogOfAnotherSlice() throws IOException {
+        LogFixture full = new LogFixture(new MemoryLogDisk(), 1 << 20);
+        Rewind rewind = full.rewind(Map.of(0, 0L, 1, 0L));
+        SliceAppender waiting = rewind.appenders().get(1);
+        byte[] payload = new byte[600_000];
+
+        // Each epoch saves about a quarter of the backlog in the log.
+        for (int epoch = 0; epoch < 30; epoch++) {
+            LogFixture.appendUntil(rewind.appenders().get(0), Long.MAX_VALUE);
+            if (waiting.tryAppend(0, 1, RecordEncoding.JSON, payload, 0, payload.length) == AppendStatus.APPENDED) {
+                break;
+            }
+            full.log.markSaved(rewind.cutter().shortenEpoch(cutAll(rewind), Map.of(0, 4_000L)));
+        }
+
+        assertThat(rewind.appenders().get(0).getSavedOffset()).isPositive();
+        KnownIssue.expectFailure(
+                "A record has over an eighth of",
+                () -> assertThat(waiting.getNextOffset()).isOne());
     }
 
     @Test

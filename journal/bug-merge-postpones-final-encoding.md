@@ -15,7 +15,7 @@ The `UPDATE` normally ended before that late compaction, and met it when Spark s
 | With the idle time corrected | 42.6 s: the merge had taken the maintenance call, of which a paused table gets one in 10 s |
 | Also without that merge | 32.0 s |
 
-**Tests.** `RewritePlannerTest.mergeOfTheLastEpochDoesNotPostponeItsFinalEncoding` and `singleNewFileOfAnIdleTableGoesDirectlyToTheFinalEncoding`. Their first form, one test of both steps, failed before the fix.
+**Tests.** `RewritePlannerTest.mergeOfTheLastEpochDoesNotPostponeItsFinalEncoding` and `singleNewFileOfAnIdleTableGoesDirectlyToTheFinalEncoding`. Both fail without the fix.
 
 **Cost.** A table whose epochs with data are 30 to 60 s apart can now get a final encoding for each, as one with longer gaps already did. Not measured.
 

@@ -21,7 +21,7 @@ The consolidation of small final files likewise skipped a manifest that was stil
 | 2 | 113, 176, 218, 254, 241, 26 | 0 | 101, 159, 261, 334, 239, 26 | 0 |
 | 3 | 82, 156, 303, 281, 240, 29 | 15 | 97, 174, 279, 248, 207, 32 | 0 |
 
-The means during the load are 201 and 205. The bug depends on timing, so the unit tests are the stronger evidence.
+The means during the load are 201 and 205. The bug depends on timing, so the unit tests are the stronger evidence. With a backlog of 36,000 manifests, two cases of `RewriteThroughputTest` took 17.5 s of CPU before and 19.0 s after, in one run each.
 
 **Tests.** Five cases of `RewritePlannerTest` failed before the fix. Its backlog case alternated new and merged manifests, which are now 2,000 runs; it now has the merged ones first, with the same assertions.
 The fake manifests of `RewriteThroughputTest` got their lowest sequence numbers, and its limits are unchanged.

@@ -17,6 +17,9 @@ The leader redirects it only to a replica that is in sync.
 
 **Tests.** `KafkaFollowerTest` timed out without the fix. In the tester's case, the records now wait 4.9 s after the follower has left the in-sync replicas.
 
+**A regression of the first fix.** It left the follower at the sample, which discarded the response in flight. A second model tester showed that a healthy follower with `fetch.max.wait.ms=5000` was then never read.
+The client now decides after a response, whose records it has delivered. `readsFromAFollowerWhoseResponsesAreSlow` timed out before.
+
 **Cost.** One request to the leader every 2 s for a partition whose follower is in sync and over 2 s behind.
 
 **Limit.** By Kafka's change history, a broker from before [KAFKA-14372](https://github.com/apache/kafka/pull/12877) also redirects to a follower that is not in sync, so the stall remains there.

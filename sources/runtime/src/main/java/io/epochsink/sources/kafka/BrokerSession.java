@@ -214,6 +214,13 @@ final class BrokerSession {
                 hasAdvanced |= applyPartitionData(position, entry.getValue());
             }
         }
+        // An incremental response omits a partition that has not changed.
+        for (FetchPosition position : fetchedPositions.values()) {
+            if (position.replicaId == broker.id()
+                    && Math.max(position.offset, position.highWatermark) < position.requiredEndOffset) {
+                client.setReplica(position, FetchPosition.NO_REPLICA);
+            }
+        }
         pacer.recordResponse(recordBytes);
         // A size limit can leave a partition without any record in a small response.
         if (hasAdvanced && fetchedPositions.values().stream().anyMatch(FetchPosition::hasUnreadOffsets)) {

@@ -151,6 +151,7 @@ final class FetchClient implements AutoCloseable {
         if (position.replicaId != replicaId) {
             position.replicaId = replicaId;
             position.highWatermark = -1;
+            position.requiredEndOffset = -1;
             position.replicaExpiryNanos =
                     System.nanoTime() + settings.replicaLifetime().toNanos();
             hasStaleRoutes = true;
@@ -158,13 +159,13 @@ final class FetchClient implements AutoCloseable {
     }
 
     /**
-     * Returns to the leader of {@code partition} if its follower lacks offsets below {@code endOffset}. A follower that does not
+     * Returns to the leader of {@code partition} if its follower's next response lacks offsets below {@code endOffset}. A follower that does not
      * replicate answers without an error. The leader redirects the client again while that follower is in sync.
      */
     void leaveLaggingFollower(TopicPartition partition, long endOffset) {
         FetchPosition position = positions.get(partition);
-        if (position != null && Math.max(position.offset, position.highWatermark) < endOffset) {
-            setReplica(position, FetchPosition.NO_REPLICA);
+        if (position != null) {
+            position.requiredEndOffset = Math.max(position.requiredEndOffset, endOffset);
         }
     }
 

@@ -54,6 +54,8 @@ final class FetchPosition {
     long replicaExpiryNanos;
     /** The high watermark in the latest response since {@link #replicaId} changed, or -1. */
     long highWatermark = -1;
+    /** The leader's high watermark that the follower must have reached at its next response, or -1. */
+    long requiredEndOffset = -1;
     /** The correlation id of the only request whose response counts. */
     long requestId = NO_REQUEST;
     /** When the position last advanced. A broker fills a response in the order of its request, so the oldest is first. */

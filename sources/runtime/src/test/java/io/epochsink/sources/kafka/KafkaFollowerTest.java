@@ -10,6 +10,7 @@ import io.epochsink.sources.spi.Source;
 import io.epochsink.writer.FakeSliceWriter;
 import io.epochsink.writer.FakeWriter;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -55,6 +56,32 @@ class KafkaFollowerTest {
                 waitUntil(() -> slice.getNextOffset() == 10);
                 assertThat(slice.getTexts()).isEqualTo(createValues(0, 10));
                 assertThat(writer.getFailures()).isEmpty();
+            }
+        }
+    }
+
+    @Test
+    void readsFromAFollowerWhoseResponsesAreSlow(@TempDir Path directory) throws Exception {
+        Map<String, String> leaderSettings = new HashMap<>(LEADER_SETTINGS);
+        leaderSettings.remove("replica.lag.time.max.ms");
+        try (KafkaBroker leader = KafkaBroker.start(directory.resolve("1"), leaderSettings);
+                KafkaBroker follower = leader.startPeer(directory.resolve("2"), 2, Map.of("broker.rack", "rack-2"))) {
+            Map<String, String> properties = Map.of(
+                    "bootstrap.servers", follower.getBootstrapServers(),
+                    "client.rack", "rack-2",
+                    "fetch.max.wait.ms", "7000");
+            try (KafkaFixture kafka = new KafkaFixture(leader, properties)) {
+                leader.createTopic(new NewTopic(kafka.topic, Map.of(0, List.of(1, 2))));
+                kafka.produceValues(0, createValues(0, 10));
+                waitForRedirection(leader, properties, new TopicPartition(kafka.topic, 0));
+                Source source = kafka.openSource();
+                FakeWriter writer = new FakeWriter();
+                FakeSliceWriter slice = writer.discoverSlices(source, 1).get(0);
+
+                writer.assignSlices(source, List.of(slice));
+
+                waitUntil(() -> slice.getNextOffset() == 10);
+                assertThat(slice.getTexts()).isEqualTo(createValues(0, 10));
             }
         }
     }

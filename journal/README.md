@@ -124,7 +124,6 @@ Each entry records one design decision: the problem, the options with their figu
 - [The final check of release 0.6.0](final-check.md)
 - [Two open bugs of maintenance that were examined and left](deletion-after-a-setting.md)
 - [A random test of the runbook's procedures](random-procedures.md)
-- [Open bugs that testers found in the latest fixes](open-finds-of-the-latest-fixes.md)
 - [Known issues that stored data cannot decide](undecidable-histories.md)
 - [A thousand jobs on a pool](thousand-jobs-on-a-pool.md)
 - [The runs behind the figures of 0.6.0](release-0.6.0-runs.md)
@@ -522,7 +521,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A denied subject made dead letters of records with a new field](bug-denied-subject-after-a-new-field.md)
 - [A mapping below a null stopped a correct job](bug-hidden-mapping-stops-a-correct-job.md)
 - [Requests that lost to a copy retained their files outside every budget](bug-losing-uploads-exhaust-heap.md)
-- [A paused job's table is not verified (open)](bug-paused-job-is-not-verified.md)
+- [A paused job's table was not verified](bug-paused-job-is-not-verified.md)
 - [Four replaced tests were less strict](bug-replaced-tests-were-less-strict.md)
 - [A replay emptied its directory while a file was still being written](bug-replay-deletes-directory-in-use.md)
 - [A move between a broker's disks stopped the job](bug-disk-move-is-taken-for-truncation.md)

@@ -25,5 +25,7 @@
 - **Detecting the returned watermark** in the metadata log, as `OverwrittenAcceptance` does for the lineage, needs no wait. It was not built: the adoption of a resubmitted job would need it too, and Nessie has no such log.
 
 **Open.** A commit that stays in flight for over 30 s, while the operator ignores that line and the catalog accepts the removal, still restores the watermark. It is a known issue with an expected failure.
+Three further fixes were considered, and none was built. A second removal by the committer would restart a job from the beginning on the evidence of the metadata log, so a wrong verdict doubles all its rows.
+A stop at the next submission loses that evidence after 100 commits of other jobs. A fence after the removal only shortens the window.
 
 **Cost.** `job delete` takes one commit longer, and 30 s during an outage. A lost job's registration waits for one append to the log, and the table's epochs wait with it.

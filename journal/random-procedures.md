@@ -27,6 +27,16 @@ The default seeds are 1, 18 and 60, with 4 steps each. They take 27 s on 4 cores
 [doubled rows](bug-resumed-successor-is-repeated.md).
 The default seeds passed 30 repetitions each beside a build.
 
+**A longer search** had 16 steps for each seed, and ran on two cores of a loaded machine. Each run was ended at a time limit, and its unfinished seeds are not counted.
+
+| Code | First seed | Passed | Failed |
+|---|---|---|---|
+| Before the fix for seed 205 | 1000 | 34 | 1013, with doubled rows after a resumed successor. It passes with that fix. |
+| With that fix | 1013 | 76 | 1076, with [doubled rows after a restore](bug-cached-position-outlives-restore.md). It passes with its fix. |
+| With both fixes | 1091 | 14 | None |
+
+Both failures came at the 15th step, and neither was caused by the test's timing. At about one failure in 60 seeds, the last run is too short to show that none remains.
+
 **Wrong guesses.**
 
 - Restores looked hung. A job fails only after 20 s of loads that lack its epoch, so seven restores of eight now resubmit it once its status names the missing epoch.

@@ -49,5 +49,10 @@
       <artifactId>jqwik</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.epochsink</groupId>
+      <artifactId>epochsink-expected-failures</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -17,3 +17,6 @@ A job with a fixed slice count keeps the refusal. Its ledger does not identify i
 **Tests.** The tester's case failed before the fix, and passes on separate processes. `ReleasedInputTest` covers the successor and the empty range.
 
 **Cost.** One ledger read for each job of the table, only in a replay that meets such a dead letter.
+
+**A regression of the fix.** A model reviewer found that it overlooked a successor whose watermark was removed, so a replay saved that job's rows again. After the removal of any job's watermark, such dead letters are now refused, as before the fix.
+`ReleasedInputTest.recordStaysReleasedIfAnotherJobsWatermarkWasRemoved` failed before.

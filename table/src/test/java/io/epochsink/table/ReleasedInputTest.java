@@ -44,6 +44,20 @@ class ReleasedInputTest extends SimulatedTableTest {
     }
 
     @Test
+    void recordStaysReleasedIfAnotherJobsWatermarkWasRemoved() {
+        committer.commitEpoch(startJobAt("second", "t", 0));
+        moveStartOffsets();
+        committer.commitEpoch(job);
+
+        fixture.loadTable()
+                .updateProperties()
+                .remove("epochsink.watermark.second")
+                .commit();
+
+        assertThat(isReleased(1, 2)).isTrue();
+    }
+
+    @Test
     void sliceWithAnEmptyRangeStaysReleased() {
         moveStartOffsets();
         committer.commitBatch(job.toBatch(job.prepareEmptyEpoch()));

@@ -8,6 +8,8 @@ import io.epochsink.table.api.Watermark;
 import io.epochsink.table.ledger.JobRecord.SavedPosition;
 import io.epochsink.table.ledger.JobRecord.SavedRange;
 import io.epochsink.table.ledger.PositionReader;
+import io.epochsink.table.metadata.JobWatermark;
+import io.epochsink.table.metadata.RegisteredJobs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -71,6 +73,15 @@ public final class ReleasedInput {
 
     private Ranges readRanges() {
         Ranges result = new Ranges(new HashMap<>(), new ArrayList<>());
+        // A job whose watermark is removed or malformed keeps its rows, and its ranges are unknown.
+        if (!RegisteredJobs.listRemovedHashes(
+                        table.getMetadata(),
+                        table.getWatermarks().values().stream()
+                                .map(JobWatermark::jobUuid)
+                                .toList())
+                .isEmpty()) {
+            return result;
+        }
         try {
             for (String name : table.getWatermarks().keySet()) {
                 Optional<Watermark> saved = table.findWatermark(name).filter(Watermark::mayHaveEpochsOnMain);

@@ -1,5 +1,6 @@
 package io.epochsink.table.audit;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.collect.Iterables;
 import io.epochsink.storage.DeadLetterTable;
 import io.epochsink.storage.ObjectStorage;
@@ -33,6 +34,7 @@ import java.util.function.Function;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 
@@ -135,7 +137,14 @@ final class LiveFileAuditor {
     }
 
     private static boolean hasSnapshot(TableView view, Snapshot snapshot) {
-        return view instanceof LoadedTable loaded && loaded.getMetadata().snapshot(snapshot.snapshotId()) != null;
+        return view instanceof LoadedTable loaded && !showsExpiry(loaded.getMetadata(), snapshot);
+    }
+
+    /** A stale load can also lack {@code snapshot} because it precedes it. */
+    @VisibleForTesting
+    static boolean showsExpiry(TableMetadata metadata, Snapshot snapshot) {
+        return metadata.snapshot(snapshot.snapshotId()) == null
+                && metadata.lastSequenceNumber() >= snapshot.sequenceNumber();
     }
 
     /** Returns what {@link #auditRetainedSnapshots} has read. */

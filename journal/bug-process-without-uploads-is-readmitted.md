@@ -23,3 +23,6 @@ processes reset, no round opened for 45 s after its exclusion, and it returned a
 **Cost.** One failed PUT every 2 s for each job of such a process, and one empty file of epoch 0, which orphan removal deletes.
 
 **Limits.** An owner or a writer of 0.5.0 behaves as before. A process that can store an empty object, and no large one, is still readmitted. A pool moves the job instead, as before.
+
+**A race that remained.** A second model tester saw a readmission in 2 of 5 runs. A Join that arrived between the choice of the members and their alignment was refused without the code of an exclusion, so no probe started.
+It now has that code. `SmallerStandbyTest.lateJoinOfALaggingWriterIsRefusedAsExcluded` failed before.

@@ -80,7 +80,9 @@ final class Alignment implements Phase {
         if (decision != null) {
             membership.refuseJoin(
                     session,
-                    RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND,
+                    membership.exclusions.isExcluded(session.writerId)
+                            ? RefusalCode.REFUSAL_CODE_EXCLUDED
+                            : RefusalCode.REFUSAL_CODE_NO_OPEN_ROUND,
                     "The members of round " + round.getNumber() + " have been chosen",
                     JobCoordinator.STANDBY_RETRY_DELAY);
             return;

@@ -2,12 +2,16 @@ package io.epochsink.coordinator.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import io.epochsink.protocol.v1.Join;
+import io.epochsink.protocol.v1.Refusal;
+import io.epochsink.protocol.v1.RefusalCode;
 import io.epochsink.protocol.v1.RoundStatus;
 import io.epochsink.protocol.v1.WriterMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +47,26 @@ class SmallerStandbyTest {
         runRounds(20);
 
         assertThat(job.getJob().getMembersList()).containsExactly("c");
+    }
+
+    @Test
+    void lateJoinOfALaggingWriterIsRefusedAsExcluded() {
+        job.uploadProbe.complete(null);
+        job.assignmentDelay = new CompletableFuture<>();
+        for (int step = 0; step < 200 && job.assignmentDelay.getNumberOfDependents() == 0; step++) {
+            if (job.getJob().getRoundStatus() == RoundStatus.ROUND_STATUS_OPEN) {
+                joinSequence++;
+                sendJoin(processes.get(2), "c");
+            }
+            job.loop.advance(Duration.ofMillis(100));
+        }
+        joinSequence++;
+
+        sendJoin(job.first, "a");
+
+        Refusal refusal = Iterables.getLast(job.first.listRefusals());
+        assertThat(refusal.getReason()).endsWith("have been chosen");
+        assertThat(refusal.getCode()).isEqualTo(RefusalCode.REFUSAL_CODE_EXCLUDED);
     }
 
     @Test

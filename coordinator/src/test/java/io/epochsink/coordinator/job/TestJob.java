@@ -144,6 +144,9 @@ public final class TestJob implements Warehouse {
     /** Models a record of the committer that precedes the next one of the coordinator. */
     Consumer<JobState.Builder> changeBeforeNextRecord = unused -> {};
 
+    /** A round's assignment is not applied until this completes. */
+    CompletableFuture<Void> assignmentDelay = CompletableFuture.completedFuture(null);
+
     final List<CompletedEpoch> writtenEpochs = new ArrayList<>();
     final List<Map.Entry<Long, List<Long>>> abandonedEpochs = new ArrayList<>();
     CompletableFuture<Void> abandonmentUpload = CompletableFuture.completedFuture(null);
@@ -312,6 +315,9 @@ public final class TestJob implements Warehouse {
     private CompletableFuture<ApplyResult> appendRecord(LogRecord record) {
         if (record.getSerializedSize() > MAX_RECORD_BYTES) {
             return CompletableFuture.failedFuture(new IllegalArgumentException("The record is too large"));
+        }
+        if (record.getCoordinatorRecord().hasAssignRound() && !assignmentDelay.isDone()) {
+            return assignmentDelay.thenCompose(unused -> appendRecord(record));
         }
         JobState.Builder job = getJob().toBuilder();
         changeBeforeNextRecord.accept(job);

@@ -39,6 +39,7 @@ final class RaftNodeController {
     private final PeerProber prober;
     private final RatisRestarter restarter;
     private volatile long lastTickNanos;
+    private long receivedSnapshotBytes;
     private boolean registering;
     /** Ratis votes only for a node of its configuration, and takes another initial one only at its start. */
     private boolean hasNewVoters;
@@ -138,7 +139,7 @@ final class RaftNodeController {
         boolean skipsDiskProbe = blockedBy.isEmpty()
                 || diskStalled
                 || local.getRatis().getLeaderId().equals(local.getNode().getId());
-        if (restarter.detectFailure(skipsDiskProbe) || detector.isLocalLogStuck() || hasNewVoters) {
+        if (restarter.detectFailure(skipsDiskProbe) || detectStuckLog() || hasNewVoters) {
             inContact = false;
             setBlockedBy(restarter.describeFailure());
             if (restarter.restartIfDue()) {
@@ -156,6 +157,18 @@ final class RaftNodeController {
                 throw error;
             }
         }
+    }
+
+    /** The log does not move while a snapshot arrives, and a restart would discard the received part. */
+    private boolean detectStuckLog() {
+        if (detector.isLocalLogStuck()) {
+            long sizeBytes = local.getRatis().measureReceivedSnapshotBytes();
+            if (sizeBytes > 0 && sizeBytes != receivedSnapshotBytes) {
+                detector.recordLocalProgress();
+            }
+            receivedSnapshotBytes = sizeBytes;
+        }
+        return detector.isLocalLogStuck();
     }
 
     private void advanceState(Duration elapsed) {

@@ -1,6 +1,8 @@
 package io.epochsink.coordinator.raft;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.Streams;
+import com.google.common.io.Files;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
@@ -9,6 +11,7 @@ import io.epochsink.protocol.v1.cluster.LogBatch;
 import io.epochsink.protocol.v1.cluster.LogPosition;
 import io.epochsink.protocol.v1.cluster.Membership;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -141,6 +144,15 @@ final class RatisServer implements AutoCloseable {
                     .setLeaderId(getLeaderId())
                     .setMembership(getMembership());
         }
+    }
+
+    /** Returns the size of the files of snapshots that have been received in part. */
+    long measureReceivedSnapshotBytes() {
+        return Streams.stream(Files.fileTraverser()
+                        .breadthFirst(division.getRaftStorage().getStorageDir().getTmpDir()))
+                .filter(File::isFile)
+                .mapToLong(File::length)
+                .sum();
     }
 
     /** Returns the fields that need no lock. The server holds its lock while it stores a term, also on a hung disk. */

@@ -75,9 +75,10 @@ final class RatisSettings {
         RaftServerConfigKeys.setStagingTimeout(properties, toTimeDuration(Duration.ofSeconds(10)));
         // By default the leader retries a follower that is down only every 5 s.
         RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "1ms,10, 100ms,1000000000");
-        // Each of those attempts reads up to 8 chunks of a snapshot, and retains them for 3 s. The default size is 16
-        // MB.
+        // Each of those attempts reads up to 8 chunks of a snapshot, and retains them for 8 request timeouts.
+        // With a larger snapshot it also lasts that long. The defaults are 16 MB and 3 s.
         RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
+        GrpcConfigKeys.Server.setInstallSnapshotRequestTimeout(properties, toTimeDuration(Duration.ofMillis(750)));
         // Every attempt has a new call id, so the retry cache only takes memory.
         RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toTimeDuration(timeouts.getAppendTimeout()));
     }

@@ -1,5 +1,6 @@
 package io.epochsink.coordinator.raft;
 
+import com.google.common.util.concurrent.RateLimiter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -13,6 +14,7 @@ final class LinkProxy implements AutoCloseable {
     private final int targetPort;
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private boolean blocked;
+    private volatile RateLimiter byteRate;
 
     LinkProxy(int targetPort) throws IOException {
         this.targetPort = targetPort;
@@ -32,6 +34,10 @@ final class LinkProxy implements AutoCloseable {
     synchronized void setBlocked(boolean blocked) {
         this.blocked = blocked;
         notifyAll();
+    }
+
+    void setBytesPerSecond(double bytesPerSecond) {
+        byteRate = RateLimiter.create(bytesPerSecond);
     }
 
     @Override
@@ -60,6 +66,9 @@ final class LinkProxy implements AutoCloseable {
             byte[] buffer = new byte[1 << 16];
             for (int count; (count = source.getInputStream().read(buffer)) >= 0; ) {
                 waitUntilUnblocked();
+                if (byteRate != null) {
+                    byteRate.acquire(count);
+                }
                 target.getOutputStream().write(buffer, 0, count);
             }
             waitUntilUnblocked();

@@ -77,20 +77,9 @@ class ReplicationTest {
     @Test
     void leaderReadsLittleOfItsSnapshotForAFollowerThatIsDown() throws Exception {
         try (TestCluster cluster = new TestCluster(directory, 3)) {
-            cluster.setSnapshotInterval(20);
-            cluster.startAll();
-            cluster.stop("c2");
-            cluster.wipeDisk("c2");
-            for (int index = 0; index < 80; index++) {
-                LogRecord.Builder record = TestCluster.createSubmission("job" + index).toBuilder();
-                record.getSubmitJobBuilder().getSpecBuilder().putTableProperties("comment", "x".repeat(200_000));
-                cluster.retry(
-                        "the record is applied",
-                        () -> cluster.getMember("c0").append(record.build()).get());
-            }
-            assertThat(cluster.readState("c0").getSerializedSize()).isGreaterThan(16_000_000);
+            createLargeStateWithoutNode(cluster);
 
-            // Ratis retains each chunk for 3 s, so the bytes that it reads in that time are live at once.
+            // Ratis retains each chunk for seconds, so the bytes that it reads in this time are live at once.
             long startBytes = sumLogAppenderAllocations();
             Thread.sleep(3_000);
             assertThat(sumLogAppenderAllocations() - startBytes).isLessThan(100_000_000);
@@ -98,6 +87,35 @@ class ReplicationTest {
             cluster.startAll();
             assertThat(cluster.readState("c2").getJobsCount()).isEqualTo(80);
         }
+    }
+
+    @Test
+    void snapshotIsInstalledOverASlowLink() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            createLargeStateWithoutNode(cluster);
+            // The installation takes longer than a log may stand still.
+            cluster.limitLinksTo("c2", 1_000_000);
+
+            cluster.startAll();
+
+            assertThat(cluster.readState("c2").getJobsCount()).isEqualTo(80);
+        }
+    }
+
+    /** Leaves c2 stopped, with an empty disk. */
+    private static void createLargeStateWithoutNode(TestCluster cluster) throws Exception {
+        cluster.setSnapshotInterval(20);
+        cluster.startAll();
+        cluster.stop("c2");
+        cluster.wipeDisk("c2");
+        for (int index = 0; index < 80; index++) {
+            LogRecord.Builder record = TestCluster.createSubmission("job" + index).toBuilder();
+            record.getSubmitJobBuilder().getSpecBuilder().putTableProperties("comment", "x".repeat(200_000));
+            cluster.retry(
+                    "the record is applied",
+                    () -> cluster.getMember("c0").append(record.build()).get());
+        }
+        assertThat(cluster.readState("c0").getSerializedSize()).isGreaterThan(16_000_000);
     }
 
     private static long sumLogAppenderAllocations() {

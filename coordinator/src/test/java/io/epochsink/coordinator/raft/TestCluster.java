@@ -143,6 +143,14 @@ final class TestCluster implements AutoCloseable {
         });
     }
 
+    void limitLinksTo(String id, double bytesPerSecond) {
+        links.forEach((pair, link) -> {
+            if (pair.get(1).equals(id)) {
+                link.setBytesPerSecond(bytesPerSecond);
+            }
+        });
+    }
+
     void healLinks() {
         links.values().forEach(link -> link.setBlocked(false));
     }

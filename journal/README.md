@@ -598,3 +598,4 @@ Each entry records one design decision: the problem, the options with their figu
 - [One unreadable requirement stopped every job of its table](bug-unreadable-requirement-stops-all-jobs.md)
 - [An update skipped its check if it preceded the record of the previous check](bug-update-races-its-check.md)
 - [An upgraded job's first change of its decoding was not recorded](bug-upgraded-job-has-no-decoding.md)
+- [A stale load hid a missing file from the audit](bug-stale-load-hides-missing-file.md)

@@ -31,3 +31,18 @@ The check stays, because it fixes a loss. Not tried: letting each job's owner ch
 
 Stalls are longer too: 5.7 s instead of 3.9 for a machine, 6.2 instead of 3.2 for the committer, and 17.8 instead of 16.6 for all coordinators; the partition took 12.1 instead of 13.6. The rescale fell into the burst this time.
 45 of 381 rounds have no fault beside them, as 43 of 396 had before; they were not read.
+
+## On one machine
+
+[Guarantees](../docs/guarantees.md#evidence) has the results for 1e02959b. Four scenarios ran at a time beside the record and other work, at a load average of up to 150, and no run failed or was repeated.
+The record did not show 39 promises on the table, 45 on sources, 21 on the cluster and 23 on operations; [an earlier entry](outside-check.md) lists promises with their checks.
+
+## Later changes
+
+| Change after 1e02959b | Entry |
+|---|---|
+| The installation of a Raft snapshot | [Retries of a snapshot](bug-snapshot-retries-exhaust-the-heap.md) |
+| The code of a late Join's refusal | [Readmission](bug-process-without-uploads-is-readmitted.md) |
+| A replay after a watermark's removal | [A continued job](bug-replay-refuses-continued-job.md) |
+| The audit under a stale load | [A stale load](bug-stale-load-hides-missing-file.md) |
+| Identities of mapped fields | [Mapped fields](bug-mapped-field-skips-history-checks.md) |

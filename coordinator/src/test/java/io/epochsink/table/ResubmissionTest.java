@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochsink.coordinator.state.ClusterTransitions;
 import io.epochsink.coordinator.state.Commands;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.v1.AlterJob;
 import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.JobSpec;
@@ -15,6 +16,7 @@ import io.epochsink.protocol.v1.SourceSpec;
 import io.epochsink.protocol.v1.TimestampUnit;
 import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import io.epochsink.sources.events.EventModel;
+import io.epochsink.table.ledger.Ledger;
 import io.epochsink.tablesim.api.Fault;
 import io.epochsink.tablesim.api.Target;
 import java.util.List;
@@ -381,6 +383,23 @@ class ResubmissionTest extends SimulatedTableTest {
     }
 
     @Test
+    void restoreBeforeAnUpdateWithoutABaselineStopsTheJob() {
+        TestJob job = startKafkaJob("parcels");
+        committer.commitEpoch(job);
+        String backup = backUpTable();
+        committer.commitEpoch(job);
+        job.changeState(state -> state.getSpecBuilder().setTimestampUnit(TimestampUnit.TIMESTAMP_UNIT_SECONDS));
+        assertThat(resumeJob(job).getFailure()).isEmpty();
+        restoreTable(backup);
+
+        String failure = submitJob(job).getFailure();
+
+        KnownIssue.expectFailure(
+                "The catalog is restored to before an update of a job's time units",
+                () -> assertThat(failure).contains("timestamp_unit changed"));
+    }
+
+    @Test
     void firstUpdateAfterAnUpgradeWaitsForTheBaselineAndEpochsDoNot() {
         TestJob job = startKafkaJob("parcels");
         committer.commitEpoch(job);
@@ -549,11 +568,33 @@ class ResubmissionTest extends SimulatedTableTest {
     @Test
     void epochsThatReturnAfterTheStartOffsetsHaveMovedAreSavedInput() {
         TestJob first = startKafkaJob("first");
+        undoRollbackOfSuccessor(first);
+
+        assertThat(submitJob(first).getFailure()).contains("job second has taken over at offset 0");
+        assertThat(readSavedSlices("second")).extracting(Slice::getStartOffset).containsExactly(0L, 0L);
+    }
+
+    @Test
+    void returnedEpochsWithoutTheirLedgerEntryAreSavedInput() {
+        TestJob first = startKafkaJob("first");
+        fixture.storage.deleteObjects(List.of(undoRollbackOfSuccessor(first)));
+
+        String failure = submitJob(first).getFailure();
+
+        KnownIssue.expectFailure(
+                "A rollback of all epochs of a job is undone",
+                () -> assertThat(failure).contains("job second has taken over"));
+    }
+
+    /** Returns the location of the ledger entry of the last epoch that has returned. */
+    private String undoRollbackOfSuccessor(TestJob first) {
         long targetId = committer.loadTable().getHeadSnapshotId();
         committer.commitEpoch(first);
         fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
         TestJob second = startKafkaJob("second");
         committer.commitEpochs(second, 2);
+        String entryLocation = Ledger.getEntryLocation(
+                TestNode.createState(second).getJobsOrThrow("second").getCommitted());
         long headId = committer.loadTable().getHeadSnapshotId();
         fixture.loadTable().manageSnapshots().rollbackTo(targetId).commit();
         assertThat(committer.acceptRollback(targetId)).isEmpty();
@@ -564,9 +605,7 @@ class ResubmissionTest extends SimulatedTableTest {
 
         fixture.loadTable().manageSnapshots().setCurrentSnapshot(headId).commit();
         assertThat(committer.acceptRollback(headId)).isEmpty();
-
-        assertThat(submitJob(first).getFailure()).contains("job second has taken over at offset 0");
-        assertThat(readSavedSlices("second")).extracting(Slice::getStartOffset).containsExactly(0L, 0L);
+        return entryLocation;
     }
 
     @Test

@@ -579,6 +579,7 @@ Each entry records one design decision: the problem, the options with their figu
 - [A job with a JSON Schema mixed time units with earlier rows](bug-json-successor-mixes-units.md)
 - [A large record waits for the backlog of other slices (open)](bug-large-record-waits-for-a-backlog.md)
 - [A mapped field skipped three checks of its identity](bug-mapped-field-skips-history-checks.md)
+- [A reused Avro name filled the column of the renamed field](bug-reused-avro-name.md)
 - [The final encoding of a paused job's last file came after 64 s instead of 30 s](bug-merge-postpones-final-encoding.md)
 - [Moved start offsets hid the epochs of an undone rollback](bug-moved-start-hides-returned-epochs.md)
 - [A process that could not upload was readmitted after each exclusion](bug-process-without-uploads-is-readmitted.md)

@@ -14,3 +14,19 @@
 
 **Tests.** Two of `DeniedSubjectTest` and `FieldIdentityTest.mappedEnumThatIsRenamedAndBecomesANumberIsAmbiguous` failed before.
 `mappingFollowsARenamedFieldButNotARenumberedOne` required the first result: its records under a denied subject are those of a reused number. That case now requires the wait.
+
+## Keys, and `on_unknown_field: ignore`
+
+**Found by** a model tester of that fix, on real processes, with a registry that denies `TOPIC-key` and permits `TOPIC-value`.
+
+| With `amount: key.cents` | Result | Cause |
+|---|---|---|
+| An Avro field is renamed, and the job reads no version with the alias. | `amount` was null, also in 0.5.0. So was a mapped field of a value under `ignore`. | `RouteMatcher.checkNotRenamed` ran only where columns are added, which a key never does. |
+| A Protobuf field is renamed. | Each record was a dead letter, and did not wait. The fix above caused that. | `SourceDecoder` asked only whether the value's subject is denied, and the resolver of keys had no `HistoryWaits`. |
+
+**Fix.** The check also runs where unknown fields are dropped. Under the other policies, the unknown field already makes a bad record.
+`PayloadReader` keeps the key's schema, and the wait belongs to the part at which reading ended. A failure that only the planner's layout causes repeats the epoch, as for a value.
+
+**Cost.** Without the subject's versions, a mapped Avro field that is replaced by one of a compatible type needs `=NAME` under `ignore` and in a key too.
+
+**Tests.** `DeniedSubjectTest.renamedKeyFieldWaits*` and `replacedMappedAvroFieldWaitsIfUnknownFieldsAreIgnored` failed before.

@@ -38,7 +38,7 @@ final class HistoryWaits {
         return new IllegalStateException(reason);
     }
 
-    /** Returns why the values of {@code topic} with {@code schema} wait. A schema whose history has changed is another key. */
+    /** Returns why the keys or values of {@code topic} with {@code schema} wait. A schema whose history has changed is another key. */
     Optional<String> findReason(String topic, RegisteredSchema schema) {
         return Optional.ofNullable(reasons.get(new Key(topic, schema)));
     }

@@ -56,7 +56,9 @@ public final class PayloadEncoder {
 
     /** The columns of {@code layout} decide whether a record waits for the schema of its key, or for a subject. Any thread may call it. */
     public void setLayout(TableLayout layout) {
-        valueSchemas.setHistoryWaits(formatsByLayout.apply(layout).historyWaits());
+        HistoryWaits historyWaits = formatsByLayout.apply(layout).historyWaits();
+        keySchemas.setHistoryWaits(historyWaits);
+        valueSchemas.setHistoryWaits(historyWaits);
         resolvesKeySchemas = format.registry() != null
                 && metadata.stream()
                         .filter(mapping -> mapping.origin() == ColumnMapping.Origin.KEY)

@@ -64,6 +64,7 @@ final class PayloadReader {
     private String topic = "";
     private @Nullable TopicReaders readers;
     private @Nullable CompiledValue lastValue;
+    private @Nullable WriterSchema lastKeySchema;
     private Optional<TableLayout> nextLayoutOfKey = Optional.empty();
     private int valueStart;
     private boolean removesRepeatedKeys;
@@ -145,6 +146,16 @@ final class PayloadReader {
         return Optional.ofNullable(lastValue).map(CompiledValue::schema);
     }
 
+    /** Returns the Avro or Protobuf schema of the key that was just read. */
+    Optional<WriterSchema> findLastKeySchema() {
+        return Optional.ofNullable(lastKeySchema);
+    }
+
+    /** Returns the Avro or Protobuf schema of the part at which reading ended: the value, or a key that has failed. */
+    Optional<WriterSchema> findLastPartSchema() {
+        return lastValue == null ? findLastKeySchema() : findLastSchema();
+    }
+
     /** Returns the binding of the payload that was just read, in {@code bytes} up to {@code end}, if its type is known. */
     Optional<RecordBinding> findLastBinding(byte[] bytes, int end) {
         CompiledValue value = lastValue;
@@ -164,6 +175,7 @@ final class PayloadReader {
         }
         TopicReaders current = readers;
         lastValue = null;
+        lastKeySchema = null;
         untypedValueFailure = null;
         nextLayoutOfKey = Optional.empty();
         input.startRecord(bytes, start, end - start);
@@ -276,7 +288,11 @@ final class PayloadReader {
         }
         RecordBinding binding = bindings.binder.bindKey(
                 mapping, type, schema.topic(), schema.registered().history());
-        return reportNextLayout(compileBinary(schema, binding.getRoot()), binding.findNextLayout());
+        ValueReader keyReader = reportNextLayout(compileBinary(schema, binding.getRoot()), binding.findNextLayout());
+        return () -> {
+            lastKeySchema = schema;
+            keyReader.readValue();
+        };
     }
 
     private ValueReader reportNextLayout(ValueReader keyReader, Optional<TableLayout> nextLayout) {

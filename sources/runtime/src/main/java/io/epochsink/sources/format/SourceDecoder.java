@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Decodes the payloads of {@link PayloadEncoder}, and requests the changes of the table that they need. */
 final class SourceDecoder implements RecordDecoder {
@@ -58,14 +59,21 @@ final class SourceDecoder implements RecordDecoder {
         try {
             decodeOrRequestChange(bytes, offset, length);
         } catch (InvalidValueException failure) {
-            Optional<JobBindings.WriterSchema> denied = reader.findLastSchema()
-                    .filter(schema -> format.historyWaits().needsPermission(schema, failure));
-            if (denied.isPresent()) {
+            Predicate<JobBindings.WriterSchema> needsPermission =
+                    schema -> format.historyWaits().needsPermission(schema, failure);
+            Optional<JobBindings.WriterSchema> denied =
+                    reader.findLastPartSchema().filter(needsPermission);
+            if (planner.hasRequest()
+                    && (denied.isPresent()
+                            || reader.findLastKeySchema()
+                                    .filter(needsPermission)
+                                    .isPresent())) {
                 // A requested layout can be the cause of this failure, so the record is decoded again once that is
                 // stored. The request may have been deferred, and then has truncated only its own slice.
-                throw planner.hasRequest()
-                        ? planner.createRequest()
-                        : format.historyWaits().startWait(denied.get(), failure);
+                throw planner.createRequest();
+            }
+            if (denied.isPresent()) {
+                throw format.historyWaits().startWait(denied.get(), failure);
             }
             // A later version can drop an alias, and this can be the only record that has it.
             Optional<JobBindings.WriterSchema> unchecked =

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.epochsink.kafkabroker.FakeRegistry;
+import io.epochsink.protocol.v1.UnknownFieldPolicy;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.types.Types;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A record that needs the versions of a subject waits while the registry denies them. Other records do not. */
 class DeniedSubjectTest extends RegistryTest {
@@ -137,6 +141,71 @@ class DeniedSubjectTest extends RegistryTest {
         updated.formats = job.formats;
 
         assertThat(updated.listRows(value)).containsExactly(Map.of("amount", 7));
+    }
+
+    @Test
+    void replacedMappedAvroFieldWaitsIfUnknownFieldsAreIgnored() throws IOException {
+        FormatFixture job = createJob("avro", Map.of("total", "value.cents"), "total int");
+        job.spec.setUnknownFieldPolicy(UnknownFieldPolicy.UNKNOWN_FIELD_POLICY_IGNORE);
+        job.listRows(registerAvro(CENTS).encodeRecord("{'cents': 5}"));
+
+        assertWaitingWithAdvice(job, registerAvro(AMOUNT).encodeRecord("{'amount': 7}"), "replace it with =amount");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void renamedKeyFieldWaitsUntilTheSubjectIsPermitted(boolean isAvro) throws IOException {
+        FormatFixture job = createJob("json", Map.of("total", "key.cents"), "total int");
+        List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = createRecordsWithRenamedKeyField(isAvro);
+        assertThat(job.stageRecords(records.subList(0, 1)).rows()).containsExactly(Map.of("total", 5));
+
+        assertThatThrownBy(() -> job.stageRecords(records)).rootCause().hasMessageContaining("denies access");
+        PayloadEncoder encoder = job.formats.createEncoder(
+                job.loggedSource, job.table.createLayout("parcels").build());
+        assertThat(encoder.tryEncodeRecord(records.get(1))).isNull();
+        assertThat(encoder.findError().orElseThrow()).contains("denies access", "source.mapping.total");
+
+        registry.permitSubjects();
+        await().atMost(Duration.ofMinutes(1)).until(() -> encoder.tryEncodeRecord(records.get(1)) != null);
+        assertThat(encoder.findError()).isEmpty();
+        assertThat(job.stageRecords(records.subList(1, 2)).rows()).containsExactly(Map.of("total", 7));
+    }
+
+    @Test
+    void renamedKeyFieldWaitsBesideADeferredChangeOfAnotherPartition() throws IOException {
+        FormatFixture job = createJob("json", Map.of("total", "key.cents"), "total int");
+        List<ConsumerRecord<ByteBuffer, ByteBuffer>> records = createRecordsWithRenamedKeyField(true);
+        job.startsRound = true;
+        job.secondSliceIndex = 2;
+
+        assertThatThrownBy(() -> job.stageRecords(List.of(createRecord(null), records.get(0), records.get(1))))
+                .rootCause()
+                .hasMessageContaining("denies access");
+    }
+
+    /** Returns a record whose key has {@code cents} = 5, and one in whose key that field is {@code amount} = 7. */
+    private List<ConsumerRecord<ByteBuffer, ByteBuffer>> createRecordsWithRenamedKeyField(boolean isAvro)
+            throws IOException {
+        subject = "parcels-key";
+        if (!isAvro) {
+            return List.of(
+                    createRecord(
+                            registerProtobuf("message Key { int32 cents = 2; }").encodeRecord("cents: 5")),
+                    createRecord(registerProtobuf("message Key { int32 amount = 2; }")
+                            .encodeRecord("amount: 7")));
+        }
+        byte[] firstKey = registerAvro(CENTS).encodeRecord("{'cents': 5}");
+        registerAvro("{'name': 'amount', 'aliases': ['cents'], 'type': 'int'}");
+        return List.of(createRecord(firstKey), createRecord(registerAvro(AMOUNT).encodeRecord("{'amount': 7}")));
+    }
+
+    private static ConsumerRecord<ByteBuffer, ByteBuffer> createRecord(byte[] key) {
+        return new ConsumerRecord<>(
+                "parcels",
+                0,
+                0,
+                key == null ? null : ByteBuffer.wrap(key),
+                ByteBuffer.wrap(encodeLines("{}").get(0)));
     }
 
     @Test

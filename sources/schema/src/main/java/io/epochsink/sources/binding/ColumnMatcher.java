@@ -78,6 +78,7 @@ final class ColumnMatcher {
         if (column != null) {
             checkNotBranchColumn(field, column);
             checkNumberNotReused(field, column);
+            checkNameNotReused(field, column);
             known.checkMeaning(sourcePath, field, field.name(), column, false);
         }
         return column;
@@ -145,6 +146,18 @@ final class ColumnMatcher {
         }
         if (isUnknown) {
             throw createDoubtFailure(field, column).withMissingHistory();
+        }
+    }
+
+    /** Throws if {@code column} belongs to a renamed Avro field whose name {@code field} has reused. */
+    private void checkNameNotReused(Member field, Field column) throws InvalidValueException {
+        for (String owner : known.listFormerOwners(field.name())) {
+            if (claims.contains(new Claim(0, owner, column)) || column.equals(findByName(owner))) {
+                throw createFailure(
+                        "field %s has reused an earlier name of field %s, to which column %s belongs; decide with source.mapping: NEW_COLUMN: %s=%1$s, or %s"
+                                .formatted(
+                                        field.name(), owner, column.getPath(), origin, formatMapping(column, field)));
+            }
         }
     }
 

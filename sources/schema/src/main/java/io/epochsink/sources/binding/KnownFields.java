@@ -1,6 +1,7 @@
 package io.epochsink.sources.binding;
 
 import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
@@ -14,6 +15,7 @@ import io.epochsink.writer.record.FieldKind;
 import io.epochsink.writer.record.InvalidValueException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +46,8 @@ final class KnownFields {
     private final SetMultimap<Integer, String> namesByNumber = LinkedHashMultimap.create();
     private final SetMultimap<String, String> aliasesByName = LinkedHashMultimap.create();
     private final SetMultimap<String, String> namesByAlias = LinkedHashMultimap.create();
+    /** See {@link #listFormerOwners}. */
+    private final SetMultimap<String, String> formerOwnersByName;
 
     KnownFields(
             Struct struct,
@@ -67,6 +71,10 @@ final class KnownFields {
         stored.forEach(this::addIdentity);
         registered.forEach(this::addIdentity);
         struct.getFields().forEach(field -> addIdentity(new FieldIdentity(struct.getName(), field, null)));
+        // The versions of a union are those of all unions.
+        formerOwnersByName = namesByAlias.isEmpty() || struct.getName().equals(Struct.UNION_NAME)
+                ? ImmutableSetMultimap.of()
+                : findFormerOwners(struct, versions);
     }
 
     /** Returns each {@link FieldIdentity#meaning} that is stored for {@code field}, from the oldest. */
@@ -305,6 +313,45 @@ final class KnownFields {
     /** Returns the earlier and later names of the Avro field {@code name}. */
     Set<String> listOtherNames(String name) {
         return Sets.union(followAliases(aliasesByName, name), listLaterNames(name));
+    }
+
+    /**
+     * Returns the names of a field that was renamed before the Avro field {@code name} reused its name, if {@link #struct} lacks
+     * that field. The aliases alone cannot tell the two fields apart.
+     */
+    Set<String> listFormerOwners(String name) {
+        Set<String> owners = new LinkedHashSet<>(formerOwnersByName.get(name));
+        formerOwnersByName.get(name).forEach(owner -> owners.addAll(listLaterNames(owner)));
+        return owners.stream().anyMatch(owner -> struct.findProperty(owner) != null) ? Set.of() : owners;
+    }
+
+    /** Returns, for each reused name, the renamed fields that had it, as of the last of {@code versions} with the field names of {@code struct}. */
+    private static SetMultimap<String, String> findFormerOwners(Struct struct, List<Struct> versions) {
+        SetMultimap<String, String> renames = LinkedHashMultimap.create();
+        SetMultimap<String, String> owners = LinkedHashMultimap.create();
+        SetMultimap<String, String> result = ImmutableSetMultimap.of();
+        for (Struct version : versions) {
+            for (Member field : version.getFields()) {
+                for (String alias : field.aliases()) {
+                    if (renames.put(alias, field.name())) {
+                        owners.putAll(field.name(), List.copyOf(owners.get(alias)));
+                    }
+                }
+            }
+            // A name is reused if a version has it beside the field that has taken it as an alias.
+            for (String name : renames.keySet()) {
+                if (version.findProperty(name) != null) {
+                    owners.putAll(
+                            name,
+                            Sets.filter(followAliases(renames, name), later -> version.findProperty(later) != null));
+                }
+            }
+            if (version.getFields().size() == struct.getFields().size()
+                    && version.getFields().stream().allMatch(field -> struct.findProperty(field.name()) != null)) {
+                result = ImmutableSetMultimap.copyOf(owners);
+            }
+        }
+        return result;
     }
 
     private static Set<String> followAliases(SetMultimap<String, String> edges, String name) {

@@ -47,6 +47,9 @@ final class RouteMatcher {
             if (field.isEmpty() && !successors.isEmpty() && !choosesName) {
                 throw createFailure(route, known.struct, successors.get(0));
             }
+            if (field.isPresent()) {
+                checkNameNotReused(route, known, field.get());
+            }
             return field;
         }
         Member other = renamed.get(0);
@@ -60,12 +63,25 @@ final class RouteMatcher {
                 // Only the versions show whether one of them lacked the number.
                 throw createFailure(route, known.struct, other).withMissingHistory();
             }
+            checkNameNotReused(route, known, other);
             return Optional.of(other);
         }
         if (choosesName) {
             return Optional.empty();
         }
         throw createFailure(route, known.struct, other);
+    }
+
+    /** Throws if {@code route} names, or has followed, a renamed Avro field whose name {@code field} has reused. */
+    private static void checkNameNotReused(Route route, KnownFields known, Member field) throws InvalidValueException {
+        String name = route.names().get(0);
+        for (String owner : known.listFormerOwners(field.name())) {
+            if (owner.equals(name)
+                    || (known.isStored(owner, 0) && known.listOtherNames(owner).contains(name))) {
+                throw createFailure(
+                        route, known.struct, field.name().equals(name) ? new Member(owner, field.type()) : field);
+            }
+        }
     }
 
     /** Like {@link ColumnMatcher#checkNotRenamed}, for a {@code route} that has no field. {@code lacksColumn} selects the candidates. */

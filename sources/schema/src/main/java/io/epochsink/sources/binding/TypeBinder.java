@@ -256,7 +256,7 @@ final class TypeBinder {
             }
         }
         Map<String, Field> columnsByName = matchColumns(known, target, mappedNames);
-        for (Route route : addsColumns ? target.routes() : List.<Route>of()) {
+        for (Route route : addsColumns || target.ignoresUnknown() ? target.routes() : List.<Route>of()) {
             if (!fieldsByRoute.containsKey(route)) {
                 RouteMatcher.checkNotRenamed(
                         route,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import io.epochsink.admin.credentials.CertificateAuthority;
+import io.epochsink.knownissues.KnownIssue;
 import io.epochsink.protocol.security.Addresses;
 import io.epochsink.protocol.security.Permissions;
 import io.epochsink.protocol.security.Role;
@@ -99,6 +100,23 @@ class ReplicationTest {
             cluster.startAll();
 
             assertThat(cluster.readState("c2").getJobsCount()).isEqualTo(80);
+        }
+    }
+
+    @Test
+    void partOfAnAbandonedSnapshotIsDeletedAtARestart() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 1)) {
+            cluster.startAll();
+            cluster.stopAll();
+            Path part = cluster.listFiles("c0", "sm").get(0).resolveSibling("tmp/snapshot-1/snapshot.1_1");
+            Files.createDirectories(part.getParent());
+            Files.write(part, new byte[1]);
+
+            cluster.startAll();
+
+            KnownIssue.expectFailure(
+                    "A coordinator needs a Raft snapshot",
+                    () -> assertThat(part).doesNotExist());
         }
     }
 

@@ -19,4 +19,4 @@ so every attempt read the whole snapshot, and our retry policy starts one every 
 **Test.** `ReplicationTest.leaderReadsLittleOfItsSnapshotForAFollowerThatIsDown` failed before, with 348 MB allocated in 3 s for a state of 16 MB.
 
 **Open.** A third model tester ran a link of 200 KB/s: the follower was not ready after 61 s, and its partial files grew by 9 MB a minute. With 500 KB/s it was ready after 22 s.
-`partOfAnAbandonedSnapshotIsDeletedAtARestart` is an expected failure for the files.
+`snapshotIsNotAbandonedOnAVerySlowLink` is an expected failure. *Wrong guess:* that the files outlast a restart; a test showed that they do not.

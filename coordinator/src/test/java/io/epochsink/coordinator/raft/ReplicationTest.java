@@ -15,6 +15,7 @@ import io.epochsink.protocol.v1.ClusterState;
 import io.epochsink.protocol.v1.LogRecord;
 import io.epochsink.protocol.v1.cluster.PeerStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -104,19 +106,25 @@ class ReplicationTest {
     }
 
     @Test
-    void partOfAnAbandonedSnapshotIsDeletedAtARestart() throws Exception {
-        try (TestCluster cluster = new TestCluster(directory, 1)) {
-            cluster.startAll();
-            cluster.stopAll();
-            Path part = cluster.listFiles("c0", "sm").get(0).resolveSibling("tmp/snapshot-1/snapshot.1_1");
-            Files.createDirectories(part.getParent());
-            Files.write(part, new byte[1]);
+    void snapshotIsNotAbandonedOnAVerySlowLink() throws Exception {
+        try (TestCluster cluster = new TestCluster(directory, 3)) {
+            createLargeStateWithoutNode(cluster);
+            cluster.limitLinksTo("c2", 250_000);
 
-            cluster.startAll();
+            RaftNode follower = cluster.start("c2");
 
+            Set<Path> attempts = new HashSet<>();
+            cluster.waitUntil("c2 has the state, or a second attempt has begun", () -> {
+                try {
+                    attempts.addAll(cluster.listFiles("c2", "snapshot-.*"));
+                } catch (IOException | UncheckedIOException deletedMeanwhile) {
+                    return false;
+                }
+                return attempts.size() > 1 || follower.getState().getJobsCount() > 0;
+            });
             KnownIssue.expectFailure(
                     "A coordinator needs a Raft snapshot",
-                    () -> assertThat(part).doesNotExist());
+                    () -> assertThat(attempts).hasSize(1));
         }
     }
 
